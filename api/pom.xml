@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.stagecast</groupId>
+    <artifactId>relay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>relay-api</artifactId>
+  <description>The HTTPS API and its client</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-control</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-host</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

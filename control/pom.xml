@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.stagecast</groupId>
+    <artifactId>relay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>relay-control</artifactId>
+  <description>The registry, and the room server and directory of each cell</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

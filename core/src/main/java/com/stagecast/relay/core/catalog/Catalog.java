@@ -1,0 +1,149 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The registry's records as of one version: nodes, cells, broker slots and rooms. Every role keeps a whole copy, so
+ * that none has to ask the registry anything in order to carry audio. Each entry raises the version by one.
+ */
+public final class Catalog {
+    private final NavigableMap<String, Node> nodes = new TreeMap<>();
+    private final NavigableMap<String, Cell> cells = new TreeMap<>();
+    private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
+    private final NavigableMap<String, Room> rooms = new TreeMap<>();
+    private final NavigableMap<String, Eviction> evictions = new TreeMap<>();
+    private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
+    private long version;
+
+    /** Starts at version 0, which knows only whom to ask for the real catalog. */
+    public Catalog(List<Node> seeds) {
+        seeds.forEach(this::put);
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** Takes the entry that makes the next version. */
+    public void append(Entry entry) {
+        put(entry);
+        version++;
+    }
+
+    /** Replaces everything by the {@link #entries()} of another version. */
+    public void restore(long newVersion, List<Entry> entries) {
+        List.of(nodes, cells, slots, rooms, evictions, roomsById).forEach(each -> each.clear());
+        entries.forEach(this::put);
+        version = newVersion;
+    }
+
+    /** A copy of every record. */
+    public List<Entry> entries() {
+        List<Entry> all = new ArrayList<>();
+        List.of(nodes, cells, slots, rooms, evictions).forEach(each -> all.addAll(each.values()));
+        return all;
+    }
+
+    public @Nullable Node node(String name) {
+        return nodes.get(name);
+    }
+
+    public Collection<Node> nodes() {
+        return Collections.unmodifiableCollection(nodes.values());
+    }
+
+    public List<Node> nodes(Role role) {
+        return nodes.values().stream().filter(node -> node.has(role)).toList();
+    }
+
+    public List<Node> nodes(Role role, String cell) {
+        return nodes(role).stream().filter(node -> node.cell().equals(cell)).toList();
+    }
+
+    public @Nullable Cell cell(String name) {
+        return cells.get(name);
+    }
+
+    public Collection<Cell> cells() {
+        return Collections.unmodifiableCollection(cells.values());
+    }
+
+    /** The bridges that vote on the leases of a lane's brokers, one for each voting cell. */
+    public List<String> voters(Lane lane) {
+        return cells.values().stream()
+                .map(cell -> cell.voter(lane))
+                .filter(voter -> !voter.isEmpty())
+                .toList();
+    }
+
+    public @Nullable Slot slot(int id) {
+        return slots.get(id);
+    }
+
+    public Collection<Slot> slots() {
+        return Collections.unmodifiableCollection(slots.values());
+    }
+
+    /** The broker that holds a room's slot in a lane, or null while the slot is vacant. */
+    public @Nullable Node broker(Room room, Lane lane) {
+        Slot slot = slots.get(room.slot(lane));
+        return slot == null ? null : nodes.get(slot.broker());
+    }
+
+    public @Nullable Room room(String name) {
+        return rooms.get(name);
+    }
+
+    public @Nullable Room room(long id) {
+        return roomsById.get(id);
+    }
+
+    /** The rooms by name. */
+    public NavigableMap<String, Room> rooms() {
+        return Collections.unmodifiableNavigableMap(rooms);
+    }
+
+    public @Nullable Eviction eviction(long room, String participant) {
+        return evictions.get(Eviction.key(room, participant));
+    }
+
+    private void put(Entry entry) {
+        switch (entry) {
+            case Node node -> nodes.put(node.name(), node);
+            case Cell cell -> cells.put(cell.name(), cell);
+            case Slot slot -> slots.put(slot.id(), slot);
+            case Eviction eviction -> evictions.put(eviction.key(), eviction);
+            case Room room -> {
+                rooms.put(room.name(), room);
+                roomsById.put(room.id(), room);
+            }
+            case Entry.Removal removal -> remove(removal);
+        }
+    }
+
+    private void remove(Entry.Removal removal) {
+        switch (removal.kind()) {
+            case NODE -> nodes.remove(removal.key());
+            case CELL -> cells.remove(removal.key());
+            case EVICTION -> evictions.remove(removal.key());
+            case ROOM -> {
+                Room ended = rooms.remove(removal.key());
+                if (ended != null) {
+                    roomsById.remove(ended.id());
+                    String prefix = Eviction.key(ended.id(), "");
+                    evictions.subMap(prefix, ended.id() + "0").clear(); // '0' follows '/'
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
+public sealed interface Entry permits Node, Cell, Slot, Room, Eviction, Entry.Removal {
+    /** Takes a record away. The key is the name of a node, cell or room, or {@link Eviction#key()}. */
+    record Removal(Kind kind, String key) implements Entry {
+        /** The records that can be removed. */
+        public enum Kind {
+            NODE,
+            CELL,
+            ROOM,
+            EVICTION
+        }
+    }
+
+    static void write(Writer out, Entry entry) {
+        switch (entry) {
+            case Node node -> node.write(out.u8(1));
+            case Cell cell -> cell.write(out.u8(2));
+            case Slot slot -> slot.write(out.u8(3));
+            case Room room -> room.write(out.u8(4));
+            case Eviction eviction -> eviction.write(out.u8(5));
+            case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
+        }
+    }
+
+    static Entry read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> Node.read(in);
+            case 2 -> Cell.read(in);
+            case 3 -> Slot.read(in);
+            case 4 -> Room.read(in);
+            case 5 -> Eviction.read(in);
+            case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());
+            default -> throw new MalformedException("unknown kind of catalog entry");
+        };
+    }
+}

@@ -1,0 +1,60 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * One process of the cluster.
+ *
+ * @param cell empty unless it is a voice server, a bridge or a directory member
+ * @param lane matters for a broker or a bridge
+ * @param spare whether it is a broker that starts without a slot
+ * @param machine names what it would fail together with
+ * @param address its advertised address, with the first of its ports
+ * @param seats how many listeners it takes as a voice server
+ * @param drainByMs the Unix time by which its listeners must have moved, or 0 if it is not draining
+ */
+public record Node(
+        String name,
+        List<Role> roles,
+        String cell,
+        Lane lane,
+        boolean spare,
+        String region,
+        String machine,
+        Address address,
+        int seats,
+        long drainByMs)
+        implements Entry {
+
+    public boolean has(Role role) {
+        return roles.contains(role);
+    }
+
+    public Address addressOf(Role role) {
+        return address.withPort(address.port() + role.ordinal());
+    }
+
+    void write(Writer out) {
+        out.text(name).list(roles, Writer::choice).text(cell).choice(lane).bool(spare);
+        out.text(region).text(machine).address(address).varint(seats).varint(drainByMs);
+    }
+
+    static Node read(Reader in) {
+        return new Node(
+                in.text(),
+                in.list(each -> each.choice(Role.values())),
+                in.text(),
+                in.choice(Lane.values()),
+                in.bool(),
+                in.text(),
+                in.text(),
+                in.address(),
+                in.count(),
+                in.varint());
+    }
+}

@@ -1,0 +1,45 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * A room.
+ *
+ * @param id the catalog version that created it, which tells it from earlier rooms of the same name
+ * @param cells where its listeners may sit, or empty to let the relay choose
+ * @param fastHandoff whether a new speaker starts without waiting for the last one's frames to expire
+ */
+public record Room(long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor)
+        implements Entry {
+
+    public int slot(Lane lane) {
+        return lane == Lane.A ? slotA : slotB;
+    }
+
+    public boolean allows(String cell) {
+        return cells.isEmpty() || cells.contains(cell);
+    }
+
+    public Room with(Floor newFloor) {
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor);
+    }
+
+    void write(Writer out) {
+        out.varint(id).text(name).list(cells, Writer::text).varint(slotA).varint(slotB);
+        out.bool(fastHandoff).varint(floor.grant()).text(floor.speaker()).bool(floor.pending());
+    }
+
+    static Room read(Reader in) {
+        return new Room(
+                in.varint(),
+                in.text(),
+                in.list(Reader::text),
+                in.count(),
+                in.count(),
+                in.bool(),
+                new Floor(in.varint(), in.text(), in.bool()));
+    }
+}

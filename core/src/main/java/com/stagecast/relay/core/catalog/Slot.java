@@ -1,0 +1,22 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/**
+ * A place for one broker in one lane. Rooms name slots, so replacing a broker changes one record.
+ *
+ * @param broker who holds it, or empty while it is vacant
+ * @param epoch the catalog version at which it last changed hands
+ * @param deposed the last holder while it may still be heard, or empty once the barrier has passed
+ */
+public record Slot(int id, Lane lane, String broker, long epoch, String deposed) implements Entry {
+    void write(Writer out) {
+        out.varint(id).choice(lane).text(broker).varint(epoch).text(deposed);
+    }
+
+    static Slot read(Reader in) {
+        return new Slot(in.count(), in.choice(Lane.values()), in.text(), in.varint(), in.text());
+    }
+}

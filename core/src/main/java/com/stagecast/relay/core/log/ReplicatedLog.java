@@ -1,0 +1,37 @@
+package com.stagecast.relay.core.log;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's view of a replica group. Every call and every callback, those of its {@link ReplicatedState} included,
+ * is on the owning machine's thread.
+ */
+public interface ReplicatedLog {
+    /** Starts this node's member of a group, around the state that it replicates. */
+    interface Opener {
+        ReplicatedLog open(ReplicatedState state);
+    }
+
+    /** How a submitted command ended. */
+    sealed interface Outcome {
+        /** A majority has synced it, and this member has applied it. */
+        record Applied(byte[] result) implements Outcome {}
+
+        /** It is not in the log, because this member does not lead or has too much in flight. */
+        record Refused() implements Outcome {}
+
+        /** It may yet be applied. */
+        record Unknown() implements Outcome {}
+    }
+
+    /** Never blocks, and always calls back later. A read that must not be stale is a command like any other. */
+    void submit(byte[] command, Consumer<Outcome> done);
+
+    /** Whether this member believes that it leads, and has applied all that earlier leaders committed. A hint. */
+    boolean isLeader();
+
+    /** The name of the node that this member believes to lead. */
+    @Nullable
+    String leader();
+}

@@ -1,0 +1,247 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads the catalog from the registry to every role. New entries are pushed at once; a role that hears of a version
+ * it lacks asks for the entries between, or for a whole {@link CatalogCopy} if they are no longer kept.
+ *
+ * <p>A broker also takes entries from bridges, since with the registry down a cell may know of a fence that the broker
+ * must learn before that cell's vote counts. So each entry carries a seal that no cell can make.
+ */
+public final class CatalogFeed {
+    /** The most that one entry may take, written out. The registry refuses anything larger. */
+    public static final int MAX_ENTRY_BYTES = 1100;
+
+    private static final int KEPT = 1 << 14;
+    private static final int SEAL_BYTES = 16;
+    private static final int DATAGRAMS_PER_ASK = 16;
+    private static final long ASK_AGAIN_NS = 50 * Timing.MS;
+
+    /** Voice servers are many and no barrier waits for them, so they are sent entries in larger batches. */
+    private static final long BRIDGE_PUSH_INTERVAL_NS = 10 * Timing.MS;
+
+    private final Env env;
+    private final Role role;
+    private final byte[] coreKey;
+    private final Collection<Link> links;
+    private final Catalog catalog;
+    private final CatalogCopy copy;
+    private final List<Consumer<Change>> watchers = new ArrayList<>();
+    private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
+    private final Writer out = new Writer();
+    private long pushedVersion;
+    private long pushAtNs;
+    private long askAtNs;
+
+    enum Kind {
+        WANT_ENTRIES,
+        ENTRIES,
+        WANT_PAGES,
+        PAGE
+    }
+
+    /** What has just changed in the catalog: one entry, or anything at all if that is null. */
+    public record Change(@Nullable Entry entry) {
+        /** Whether a node or a cell may differ. */
+        public boolean touchesNodes() {
+            return entry == null
+                    || entry instanceof Node
+                    || entry instanceof Cell
+                    || (entry instanceof Entry.Removal removal
+                            && (removal.kind() == Entry.Removal.Kind.NODE
+                                    || removal.kind() == Entry.Removal.Kind.CELL));
+        }
+    }
+
+    CatalogFeed(NodeContext context, Role role, Collection<Link> links) {
+        this.env = context.env();
+        this.role = role;
+        this.coreKey = context.coreKey();
+        this.links = links;
+        catalog = new Catalog(context.seeds());
+        copy = new CatalogCopy(env, catalog, this::restore);
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    /** Calls back after each change. */
+    public void watch(Consumer<Change> watcher) {
+        watchers.add(watcher);
+    }
+
+    /** For the registry: appends a committed entry. */
+    public void publish(Entry entry) {
+        Writer bytes = new Writer();
+        Entry.write(bytes, entry);
+        append(entry, bytes.toBytes(), seal(catalog.version() + 1, bytes.toBytes()));
+    }
+
+    /** Replaces the whole catalog, as the registry does from a snapshot. */
+    public void restore(long version, List<Entry> entries) {
+        catalog.restore(version, entries);
+        sealedEntries.clear();
+        pushedVersion = version;
+        changed(null);
+    }
+
+    long onTick(long now) {
+        if (pushedVersion == catalog.version()) {
+            return Long.MAX_VALUE;
+        }
+        if (now < pushAtNs) {
+            return pushAtNs;
+        }
+        for (Link link : links) {
+            if (!link.isDialed() && link.isUp() && Topology.follows(link.role(), role)) {
+                sendEntries(link, pushedVersion);
+            }
+        }
+        pushedVersion = catalog.version();
+        pushAtNs = role == Role.BRIDGE ? now + BRIDGE_PUSH_INTERVAL_NS : 0;
+        return Long.MAX_VALUE;
+    }
+
+    /** Notes that a neighbour has a version, and asks it for what we lack. */
+    public void onClaim(Link link, long version) {
+        link.claims(version);
+        long now = env.nowNs();
+        if (version <= catalog.version()) {
+            return;
+        }
+        if (Topology.follows(role, link.role())) {
+            if (now >= askAtNs && !copy.resume(now)) {
+                askAtNs = now + ASK_AGAIN_NS;
+                ask(link);
+            }
+        } else if (takesSealed(link)) {
+            ask(link); // outside the shared pace, or one cell's false claims would starve every other source
+        }
+    }
+
+    void onMessage(Link link, Reader in) {
+        boolean served = Topology.follows(link.role(), role);
+        switch (in.choice(Kind.values())) {
+            case WANT_ENTRIES -> {
+                long after = in.varint();
+                boolean askedByBroker = role == Role.BRIDGE && link.role() == Role.BROKER;
+                if (isKept(after) && (served || askedByBroker)) {
+                    sendEntries(link, after);
+                } else if (served && after < catalog.version()) {
+                    copy.sendPages(link, 0, 0);
+                }
+            }
+            case WANT_PAGES -> {
+                if (served) {
+                    copy.sendPages(link, in.varint(), in.count());
+                }
+            }
+            case ENTRIES -> onEntries(link, in);
+            case PAGE -> {
+                if (Topology.follows(role, link.role())) {
+                    copy.onPage(link, in);
+                }
+            }
+        }
+    }
+
+    private boolean takesSealed(Link link) {
+        return role == Role.BROKER && link.role() == Role.BRIDGE && catalog.version() > 0;
+    }
+
+    private boolean isKept(long after) {
+        return after >= catalog.version() - sealedEntries.size() && after < catalog.version();
+    }
+
+    private void ask(Link link) {
+        link.send(out.clear().choice(Topic.CATALOG).choice(Kind.WANT_ENTRIES).varint(catalog.version()));
+    }
+
+    /** Each datagram: the sender's version, the version before the first entry, the entries, and whether it is last. */
+    private void sendEntries(Link link, long after) {
+        long version = Math.max(after, catalog.version() - sealedEntries.size());
+        for (int left = DATAGRAMS_PER_ASK; left > 0 && version < catalog.version(); left--) {
+            out.clear().choice(Topic.CATALOG).choice(Kind.ENTRIES);
+            out.varint(catalog.version()).varint(version).bool(left == 1);
+            for (; version < catalog.version(); version++) {
+                byte[] next = sealedEntries.get(sealedEntries.size() - (int) (catalog.version() - version));
+                if (out.length() + next.length > Datagram.MAX_MESSAGE_BYTES) {
+                    break;
+                }
+                out.raw(next);
+            }
+            link.send(out);
+        }
+    }
+
+    private void onEntries(Link link, Reader in) {
+        boolean trusted = Topology.follows(role, link.role());
+        if (!trusted && !takesSealed(link)) {
+            return;
+        }
+        long newest = in.varint();
+        long version = in.varint();
+        boolean endsBurst = in.bool();
+        long before = catalog.version();
+        while (in.remaining() > 0) {
+            byte[] bytes = in.bytes();
+            byte[] seal = in.raw(SEAL_BYTES);
+            if (version++ != catalog.version()) {
+                continue;
+            }
+            if (!trusted && !MessageDigest.isEqual(seal, seal(version, bytes))) {
+                env.counters().dropped("forged_entry").increment();
+                return;
+            }
+            append(Entry.read(new Reader(bytes)), bytes, seal);
+        }
+        if (endsBurst && catalog.version() > before) {
+            ask(link);
+        } else if (version > catalog.version()) {
+            onClaim(link, newest);
+        }
+    }
+
+    private void append(Entry entry, byte[] bytes, byte[] seal) {
+        if (catalog.version() == 0) {
+            catalog.restore(0, List.of()); // the seeds were only for finding a source
+        }
+        if (sealedEntries.size() == 2 * KEPT) {
+            sealedEntries.subList(0, KEPT).clear();
+        }
+        sealedEntries.add(new Writer().bytes(bytes).raw(seal).toBytes());
+        catalog.append(entry);
+        changed(entry);
+    }
+
+    private void changed(@Nullable Entry entry) {
+        env.counters().get("catalog_version").set(catalog.version());
+        Change change = new Change(entry);
+        watchers.forEach(watcher -> watcher.accept(change));
+    }
+
+    private byte[] seal(long version, byte[] entry) {
+        byte[] sealed = new Writer().u64(version).raw(entry).toBytes();
+        return Arrays.copyOf(Keys.derive(coreKey, "catalog entry", sealed), SEAL_BYTES);
+    }
+}

@@ -1,0 +1,128 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Certificate;
+import com.stagecast.relay.protocol.secure.Dialer;
+import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the handshakes that arrive at a role's port, off its thread and within a budget for each kind of caller. */
+final class Doorway {
+    private static final String PURPOSE = "node hello";
+    private static final int MAX_OPENING_NODES = 64;
+
+    private final Env env;
+    private final Identity identity;
+    private final Role role;
+    private final Acceptor acceptor;
+    private final Consumer<Arrival> onNode;
+    private final int[] opening = new int[Caller.values().length];
+
+    /** A node that has proved who it is, and may dial us. */
+    record Arrival(Certificate certificate, Role role, Session session) {}
+
+    Doorway(NodeContext context, Role role, Consumer<Arrival> onNode) {
+        this.env = context.env();
+        this.identity = context.identity();
+        this.role = role;
+        this.onNode = onNode;
+        acceptor = new Acceptor(env, identity, context.cellKey());
+    }
+
+    /** What this role says when it dials another. */
+    Dialer.Greeting greeting() {
+        return new Dialer.Greeting(Caller.NODE, null, binding -> {
+            Writer body = new Writer().choice(role);
+            identity.certificate().write(body);
+            return body.raw(identity.key().sign(PURPOSE, binding)).toBytes();
+        });
+    }
+
+    void onProbe(Address from, long id, Reader in, @Nullable Guests guests) {
+        if (admits(from, id, Acceptor.readProbe(in), guests)) {
+            acceptor.offer(from, id);
+        }
+    }
+
+    void onHello(Address from, long id, Reader in, @Nullable Guests guests) {
+        Acceptor.Knock knock = acceptor.readHello(from, id, in);
+        if (knock == null) {
+            env.counters().dropped("bad_cookie").increment();
+        } else if (knock.isRepeat()) {
+            if (guests != null && knock.caller() != Caller.NODE) {
+                guests.onHelloAgain(id);
+            }
+        } else if (admits(from, id, knock.caller(), guests)) {
+            knock.claim();
+            opening[knock.caller().ordinal()]++;
+            if (guests == null || knock.caller() == Caller.NODE) {
+                env.offload(() -> Optional.ofNullable(knock.open()).map(this::identify), finish(knock, onNode));
+            } else {
+                env.offload(() -> Optional.ofNullable(knock.open()), finish(knock, guests::onHello));
+            }
+        }
+    }
+
+    void expire() {
+        acceptor.currentPeriod();
+    }
+
+    private <T> Consumer<Optional<T>> finish(Acceptor.Knock knock, Consumer<T> next) {
+        return opened -> {
+            opening[knock.caller().ordinal()]--;
+            try {
+                opened.ifPresentOrElse(next, env.counters().dropped("bad_hello")::increment);
+            } catch (MalformedException e) {
+                env.counters().dropped("malformed").increment();
+            }
+        };
+    }
+
+    private boolean admits(Address from, long id, Caller caller, @Nullable Guests guests) {
+        int count = opening[caller.ordinal()];
+        long busyForNs;
+        if (caller == Caller.NODE) {
+            busyForNs = count < MAX_OPENING_NODES ? 0 : Timing.SECOND;
+        } else if (guests == null) {
+            env.counters().dropped("no_clients_here").increment();
+            return false;
+        } else {
+            busyForNs = guests.busyForNs(caller, count);
+        }
+        if (busyForNs > 0) {
+            env.counters().dropped("busy").increment();
+            acceptor.busy(from, id, busyForNs);
+        }
+        return busyForNs == 0;
+    }
+
+    private @Nullable Arrival identify(Acceptor.Hello hello) {
+        try {
+            Reader in = new Reader(hello.body());
+            Role claimed = in.choice(Role.values());
+            Certificate peer = Certificate.read(in);
+            boolean proved = peer.roles().contains(claimed)
+                    && Topology.mayDial(
+                            claimed, peer.cell(), role, identity.certificate().cell())
+                    && identity.trust().accepts(peer)
+                    && SigningKey.verify(
+                            peer.publicKey(), PURPOSE, hello.binding(), in.raw(SigningKey.SIGNATURE_BYTES));
+            return proved ? new Arrival(peer, claimed, hello.session()) : null;
+        } catch (MalformedException e) {
+            return null;
+        }
+    }
+}

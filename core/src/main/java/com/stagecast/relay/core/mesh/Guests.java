@@ -1,0 +1,26 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.wire.Reader;
+
+/** The part of a role that serves clients on the port that it shares with the {@link Mesh}. */
+public interface Guests {
+    /**
+     * Decides, before any costly work, whether to take another handshake.
+     *
+     * @param opening how many hellos of this kind are being decrypted
+     * @return 0 to take it, or how long the client should stay away
+     */
+    long busyForNs(Caller caller, int opening);
+
+    /** A client has said hello. It repeats itself until something is sent on the session. */
+    void onHello(Acceptor.Hello hello);
+
+    /** A client repeated its hello, so it may have missed the answer. Anybody can replay one. */
+    void onHelloAgain(long session);
+
+    /** Any other datagram that is not for a link, with its type and session number read. */
+    void onDatagram(Address from, int type, long session, Reader datagram);
+}

@@ -1,0 +1,116 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated, unreliable channel to one role of another node. The object outlives the sessions under it, so it
+ * stays the same while that node restarts.
+ */
+public final class Link {
+    static final long PING_INTERVAL_NS = 200 * Timing.MS;
+    static final long DOWN_AFTER_NS = 3 * PING_INTERVAL_NS + 100 * Timing.MS;
+
+    private final Env env;
+    private final String node;
+    private final Role role;
+    private final String cell;
+    private final boolean dialed;
+    private final Allowance allowance = new Allowance();
+    private @Nullable Session session;
+    private PeerClock clock = new PeerClock();
+    private long heardNs;
+    private long catalogVersion;
+    private int sessions;
+
+    Link(Env env, String node, Role role, String cell, boolean dialed) {
+        this.env = env;
+        this.node = node;
+        this.role = role;
+        this.cell = cell;
+        this.dialed = dialed;
+    }
+
+    public String node() {
+        return node;
+    }
+
+    public Role role() {
+        return role;
+    }
+
+    /** The cell on the other node's certificate. */
+    public String cell() {
+        return cell;
+    }
+
+    /** Whether we dialed it, rather than it us. */
+    public boolean isDialed() {
+        return dialed;
+    }
+
+    public boolean isUp() {
+        return silentNs() < DOWN_AFTER_NS;
+    }
+
+    /** How long ago anything last arrived, or {@code Long.MAX_VALUE} if nothing has. */
+    public long silentNs() {
+        return session == null ? Long.MAX_VALUE : env.nowNs() - heardNs;
+    }
+
+    /** Rises with each new session, after which the other end may have forgotten everything. */
+    public int sessions() {
+        return sessions;
+    }
+
+    public PeerClock clock() {
+        return clock;
+    }
+
+    /** The catalog version that the other end last claimed to have. */
+    public long catalogVersion() {
+        return catalogVersion;
+    }
+
+    /** Sends a message that starts with its {@link Topic}. Before the first session it goes nowhere. */
+    public void send(Writer message) {
+        if (session != null) {
+            session.send(env, message);
+        }
+    }
+
+    @Nullable
+    Session session() {
+        return session;
+    }
+
+    Allowance allowance() {
+        return allowance;
+    }
+
+    void start(Session newSession) {
+        session = newSession;
+        clock = new PeerClock();
+        catalogVersion = 0;
+        sessions++;
+        heard();
+    }
+
+    void heard() {
+        heardNs = env.nowNs();
+    }
+
+    void claims(long version) {
+        catalogVersion = version;
+    }
+
+    @Override
+    public String toString() {
+        return role + " " + node;
+    }
+}

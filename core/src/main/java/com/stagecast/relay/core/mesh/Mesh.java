@@ -1,0 +1,264 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.secure.Dialer;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One role's port. It keeps {@link Link}s to the nodes that the role pulls from, accepts those that pull from it, keeps
+ * the role's {@link Catalog} current, and passes clients to the role's {@link Guests}. A role hands it every datagram
+ * and every tick.
+ */
+public final class Mesh implements Machine {
+    private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
+    private static final long FORGET_AFTER_NS = 8 * Timing.SECOND;
+
+    private final Env env;
+    private final NodeContext context;
+    private final Role role;
+    private final Doorway doorway;
+    private final CatalogFeed feed;
+    private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
+    private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
+    private final Map<Peer, Link> links = new LinkedHashMap<>();
+    private final Map<Role, List<Link>> linksByRole = new EnumMap<>(Role.class);
+    private final Long2ObjectMap<Link> bySession = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+    private final Writer out = new Writer();
+    private @Nullable Guests guests;
+    private boolean nodesChanged = true;
+    private long pingAtNs;
+
+    /** Reads one topic's messages. It checks {@link Link#role()} itself, and may throw {@link MalformedException}. */
+    public interface Handler {
+        void onMessage(Link from, Reader message);
+    }
+
+    private record Peer(String node, Role role, boolean dialed) {}
+
+    private record Call(Link link, Dialer dialer) {}
+
+    public Mesh(NodeContext context, Role role) {
+        this.env = context.env();
+        this.context = context;
+        this.role = role;
+        doorway = new Doorway(context, role, this::onArrival);
+        feed = new CatalogFeed(context, role, links.values());
+        feed.watch(change -> nodesChanged |= change.touchesNodes());
+        on(Topic.PING, this::onPing);
+        on(Topic.PONG, this::onPong);
+        on(Topic.CATALOG, feed::onMessage);
+    }
+
+    public Catalog catalog() {
+        return feed.catalog();
+    }
+
+    public CatalogFeed feed() {
+        return feed;
+    }
+
+    public void on(Topic topic, Handler handler) {
+        handlers.put(topic, handler);
+    }
+
+    public void serve(Guests clients) {
+        guests = clients;
+    }
+
+    /** Has a voice server keep links to the others of its cell as well. */
+    public void dialVoiceServers() {
+        nodesChanged |= dialedRoles.add(Role.VOICE);
+    }
+
+    /** The links to and from a role, whether up or not. The list does not change once returned. */
+    public List<Link> links(Role peerRole) {
+        return linksByRole.computeIfAbsent(
+                peerRole,
+                _ -> links.values().stream()
+                        .filter(link -> link.role() == peerRole)
+                        .toList());
+    }
+
+    public @Nullable Link link(String node, Role peerRole) {
+        Link dialed = links.get(new Peer(node, peerRole, true));
+        return dialed != null ? dialed : links.get(new Peer(node, peerRole, false));
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader in) {
+        try {
+            int type = in.u8();
+            long id = in.u64();
+            Link link = bySession.get(id);
+            Call call = calls.get(id);
+            if (type == Datagram.PROBE) {
+                doorway.onProbe(from, id, in, guests);
+            } else if (type == Datagram.HELLO) {
+                doorway.onHello(from, id, in, guests);
+            } else if (link != null) {
+                onSealed(link, link.session(), in);
+            } else if (call != null && type == Datagram.SEALED) {
+                onSealed(call.link(), call.dialer().session(), in);
+            } else if (call != null) {
+                call.dialer().onDatagram(type, in);
+            } else if (guests != null) {
+                guests.onDatagram(from, type, id, in);
+            } else {
+                env.counters().dropped("unknown_session").increment();
+            }
+        } catch (MalformedException e) {
+            env.counters().dropped("malformed").increment();
+        }
+    }
+
+    @Override
+    public long onTick() {
+        long now = env.nowNs();
+        if (nodesChanged || now >= pingAtNs) {
+            tendLinks(now);
+        }
+        long next = Math.min(pingAtNs, feed.onTick(now));
+        if (!calls.isEmpty()) {
+            for (Call call : calls.values()) {
+                next = Math.min(next, call.dialer().onTick());
+            }
+        }
+        return next;
+    }
+
+    private void onSealed(Link link, @Nullable Session session, Reader datagram) {
+        boolean limited = !Topology.isInCell(role) && Topology.isInCell(link.role());
+        if (limited && link.allowance().isSpent(env.nowNs())) {
+            env.counters().dropped("over_allowance").increment();
+            return;
+        }
+        Reader message = session == null ? null : session.open(datagram);
+        if (session == null || message == null) {
+            env.counters().dropped("forged_or_replayed").increment();
+            return;
+        }
+        if (calls.remove(session.id()) != null) {
+            start(link, session);
+        }
+        link.heard();
+        link.allowance().spend(env.nowNs());
+        Handler handler = handlers.get(message.choice(Topic.values()));
+        if (handler == null) {
+            throw new MalformedException("this role reads no such topic");
+        }
+        handler.onMessage(link, message);
+    }
+
+    private void onArrival(Doorway.Arrival arrival) {
+        Peer peer = new Peer(arrival.certificate().node(), arrival.role(), false);
+        start(add(peer, arrival.certificate().cell()), arrival.session());
+    }
+
+    private Link add(Peer peer, String cell) {
+        linksByRole.remove(peer.role());
+        return links.computeIfAbsent(peer, _ -> new Link(env, peer.node(), peer.role(), cell, peer.dialed()));
+    }
+
+    private void start(Link link, Session session) {
+        endSession(link);
+        link.start(session);
+        bySession.put(session.id(), link);
+        ping(link);
+    }
+
+    private void endSession(Link link) {
+        Session old = link.session();
+        if (old != null) {
+            bySession.remove(old.id());
+        }
+    }
+
+    private void tendLinks(long now) {
+        pingAtNs = now + Link.PING_INTERVAL_NS;
+        doorway.expire();
+        if (nodesChanged) {
+            nodesChanged = false;
+            for (Node node : catalog().nodes()) {
+                dialedRoles.stream()
+                        .filter(each -> Topology.dials(context.self(), role, node, each))
+                        .forEach(each -> add(new Peer(node.name(), each, true), node.cell()));
+            }
+        }
+        calls.values()
+                .removeIf(call -> (call.link().isUp() && call.dialer().session() == null)
+                        || now - call.dialer().startedNs() > DIAL_FOR_NS);
+        for (Link link : new ArrayList<>(links.values())) {
+            Node node = catalog().node(link.node());
+            if (link.isDialed() ? node == null : link.silentNs() > FORGET_AFTER_NS) {
+                drop(link);
+                continue;
+            }
+            ping(link);
+            // The old session stays meanwhile, since a node that was only paused answers on it at once.
+            if (node != null && link.isDialed() && !link.isUp()) {
+                dial(link, node);
+            }
+        }
+        env.counters()
+                .get("links_up")
+                .set(links.values().stream().filter(Link::isUp).count());
+    }
+
+    private void drop(Link link) {
+        endSession(link);
+        calls.values().removeIf(call -> call.link() == link);
+        links.remove(new Peer(link.node(), link.role(), link.isDialed()));
+        linksByRole.remove(link.role());
+    }
+
+    private void dial(Link link, Node node) {
+        if (calls.values().stream().noneMatch(call -> call.link() == link)) {
+            Dialer dialer = new Dialer(
+                    env,
+                    context.identity().trust(),
+                    node.addressOf(link.role()),
+                    peer -> peer.node().equals(node.name()) && peer.roles().contains(link.role()),
+                    doorway.greeting());
+            calls.put(dialer.id(), new Call(link, dialer));
+        }
+    }
+
+    private void ping(Link link) {
+        link.send(out.clear()
+                .choice(Topic.PING)
+                .varint(env.nowNs())
+                .varint(catalog().version()));
+    }
+
+    private void onPing(Link link, Reader in) {
+        link.send(out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000));
+        feed.onClaim(link, in.varint());
+    }
+
+    private void onPong(Link link, Reader in) {
+        link.clock().onAnswer(in.varint(), in.varint(), env.nowNs());
+    }
+}

@@ -1,0 +1,19 @@
+package com.stagecast.relay.core.mesh;
+
+/** The first byte of a message between nodes, which picks the part of a role that reads the rest. */
+public enum Topic {
+    PING,
+    PONG,
+    /** Changes to the catalog, and pages of it. */
+    CATALOG,
+    /** Subscriptions and frames: broker to bridge, and bridge to voice server. */
+    STREAM,
+    /** Leases and the fencing barrier. */
+    FENCE,
+    /** Between the registry and a cell's room server: counts, look-ups and presence. */
+    CELL,
+    /** Between a voice server and its cell's directory. */
+    DIRECTORY,
+    /** Between voice servers of one cell. */
+    PEER
+}

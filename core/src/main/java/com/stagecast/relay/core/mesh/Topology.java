@@ -1,0 +1,45 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
+
+/** Who talks to whom. A cell's only ways out are its bridges, to brokers, and its room server, to the registry. */
+final class Topology {
+    private Topology() {}
+
+    /** Whether a role keeps a link open to a role of another node. */
+    static boolean dials(Node self, Role role, Node other, Role otherRole) {
+        return other.has(otherRole)
+                && mayDial(role, self.cell(), otherRole, other.cell())
+                && switch (otherRole) {
+                    case BROKER -> (role == Role.BRIDGE) == (self.lane() == other.lane());
+                    case VOICE -> !self.name().equals(other.name());
+                    default -> true;
+                };
+    }
+
+    static boolean mayDial(Role from, String fromCell, Role to, String toCell) {
+        boolean sameCell = fromCell.equals(toCell);
+        return switch (to) {
+            case VOICE, BRIDGE -> from == Role.VOICE && sameCell;
+            case DIRECTORY -> (from == Role.VOICE || from == Role.BRIDGE) && sameCell;
+            case BROKER -> from == Role.BRIDGE || from == Role.BROKER;
+            case REGISTRY -> from == Role.DIRECTORY || from == Role.BROKER;
+        };
+    }
+
+    /** Whether a role takes the catalog on trust from another. Brokers of the two lanes stand in for the registry. */
+    static boolean follows(Role follower, Role source) {
+        return switch (follower) {
+            case VOICE -> source == Role.BRIDGE;
+            case BRIDGE -> source == Role.BROKER || source == Role.DIRECTORY;
+            case BROKER -> source == Role.REGISTRY || source == Role.BROKER;
+            case DIRECTORY -> source == Role.REGISTRY;
+            case REGISTRY -> false;
+        };
+    }
+
+    static boolean isInCell(Role role) {
+        return role != Role.BROKER && role != Role.REGISTRY;
+    }
+}

@@ -1,0 +1,16 @@
+package com.stagecast.relay.core.token;
+
+/** Checks the tokens that the application's backend mints. Safe on any thread. */
+public interface Tokens {
+    /** A token that is not acceptable. The message names the cause and never quotes the token. */
+    final class BadTokenException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        public BadTokenException(String cause) {
+            super(cause, null, false, false);
+        }
+    }
+
+    /** Checks everything but expiry, which a resumed session is excused from. */
+    Claims verify(String token, long wallMs) throws BadTokenException;
+}

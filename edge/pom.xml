@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.stagecast</groupId>
+    <artifactId>relay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>relay-edge</artifactId>
+  <description>WHIP, WHEP, RTP and WebSocket</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-media</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-sdk</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-host</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bctls-jdk18on</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,46 @@
+package com.stagecast.relay.protocol.env;
+
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+
+/** A UDP address: the two halves of an IPv6 address, with IPv4 mapped into it, and a port. */
+public record Address(long high, long low, int port) {
+    private static final long IPV4_PREFIX = 0xffffL << 32;
+
+    public static Address ipv4(int ip, int port) {
+        return new Address(0, IPV4_PREFIX | Integer.toUnsignedLong(ip), port);
+    }
+
+    public static Address of(InetSocketAddress resolved) {
+        ByteBuffer ip = ByteBuffer.wrap(resolved.getAddress().getAddress());
+        return ip.remaining() == 4
+                ? ipv4(ip.getInt(), resolved.getPort())
+                : new Address(ip.getLong(), ip.getLong(), resolved.getPort());
+    }
+
+    public boolean isIpv4() {
+        return high == 0 && (low >>> 32) == 0xffff;
+    }
+
+    public Address withPort(int newPort) {
+        return new Address(high, low, newPort);
+    }
+
+    public InetSocketAddress toSocketAddress() {
+        byte[] ip = ByteBuffer.allocate(16).putLong(high).putLong(low).array();
+        try {
+            return new InetSocketAddress(InetAddress.getByAddress(ip), port);
+        } catch (UnknownHostException e) {
+            throw new AssertionError("16 bytes are always an address", e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        InetAddress ip = toSocketAddress().getAddress();
+        return (ip instanceof Inet6Address ? "[" + ip.getHostAddress() + "]" : ip.getHostAddress()) + ":" + port;
+    }
+}

@@ -1,0 +1,38 @@
+package com.stagecast.relay.protocol.env;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Everything that a {@link Machine} knows of the world. Only {@link #post} may be called from another thread. */
+public interface Env {
+    /** A monotonic clock, read afresh at each call. It is positive, and stops while the device sleeps. */
+    long nowNs();
+
+    /** Unix time, which may be wrong and may step. */
+    long wallMs();
+
+    /** Fit for keys in production, and seeded in the simulation. */
+    RandomGenerator random();
+
+    /** Sends the first {@code length} bytes as one datagram, or drops them. The caller may reuse the array at once. */
+    void send(Address to, byte[] datagram, int length);
+
+    /** Runs a task on the machine's thread, after the current call has returned. */
+    void post(Runnable task);
+
+    /**
+     * Runs costly work, which must touch no state of the machine, away from its thread, and then hands the result over
+     * on its thread. The caller bounds how much it has in flight.
+     */
+    default <T> void offload(Supplier<T> work, Consumer<T> done) {
+        post(() -> done.accept(work.get()));
+    }
+
+    /** The share of the last moments, from 0 to 1, for which this machine's busiest thread had work. */
+    default double load() {
+        return 0;
+    }
+
+    Counters counters();
+}

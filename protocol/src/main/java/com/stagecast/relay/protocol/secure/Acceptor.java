@@ -1,0 +1,161 @@
+package com.stagecast.relay.protocol.secure;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answering side of the one handshake that listeners, speakers and nodes all use. It keeps nothing and computes
+ * nothing costly for an address until that address has echoed a cookie, and no answer is longer than its question.
+ *
+ * <pre>
+ * PROBE | session (8) | version | caller | zeros, to 400 bytes
+ * OFFER | session (8) | version | cookie (16) | certificate | exchange key (32) | its signature (64)
+ * HELLO | session (8) | cookie (16) | caller | key share or ticket | encrypted body | tag (16)
+ * BUSY  | session (8) | milliseconds to stay away (2)
+ * </pre>
+ *
+ * The exchange key and the cookie key last as long as the process, so no hello is good after a restart.
+ */
+public final class Acceptor {
+    /** A cookie is good for at least one period and at most two. */
+    public static final long COOKIE_PERIOD_NS = 10 * Timing.SECOND;
+
+    /** The longest body that a hello with a key share can carry. */
+    public static final int MAX_BODY_BYTES = Datagram.MAX_BYTES - (1 + 8 + 16 + 1 + 33 + Aead.TAG_BYTES);
+
+    static final int PROBE_BYTES = 400;
+    static final int COOKIE_BYTES = 16;
+
+    private final Env env;
+    private final byte[] cellKey;
+    private final byte[] cookieKey;
+    private final Exchange exchange;
+    private final byte[] credentials;
+    private final Writer out = new Writer();
+    private long period;
+    private Set<Long> claimed = new HashSet<>();
+    private Set<Long> claimedBefore = new HashSet<>();
+
+    /** A hello that has opened. Its ticket's contents are empty unless the caller is {@link Caller#TICKET}. */
+    public record Hello(Caller caller, Session session, byte[] body, byte[] ticket, byte[] binding) {}
+
+    public Acceptor(Env env, Identity identity, byte[] cellKey) {
+        this.env = env;
+        this.cellKey = cellKey;
+        cookieKey = Keys.random(env.random(), Keys.BYTES);
+        exchange = new Exchange(env.random());
+        Writer signed = new Writer();
+        identity.certificate().write(signed);
+        signed.raw(exchange.publicKey()).raw(identity.key().sign(Exchange.KEY_PURPOSE, exchange.publicKey()));
+        credentials = signed.toBytes();
+    }
+
+    /** Reads a probe past its type and session. */
+    public static Caller readProbe(Reader in) {
+        if (in.limit() < PROBE_BYTES) {
+            throw new MalformedException("a probe is not padded");
+        }
+        in.u8(); // The offer states our version, whatever the caller's is.
+        return in.choice(Caller.values());
+    }
+
+    public void offer(Address to, long id) {
+        out.clear().u8(Datagram.OFFER).u64(id).u8(Datagram.VERSION);
+        out.raw(cookie(to, id, currentPeriod())).raw(credentials);
+        env.send(to, out.array(), out.length());
+    }
+
+    public void busy(Address to, long id, long forNs) {
+        out.clear().u8(Datagram.BUSY).u64(id).u16((int) Math.min(0xffff, forNs / Timing.MS));
+        env.send(to, out.array(), out.length());
+    }
+
+    /** Reads a hello past its type and session, cheaply. Null if its address has not proved itself. */
+    public @Nullable Knock readHello(Address from, long id, Reader in) {
+        byte[] cookie = in.raw(COOKIE_BYTES);
+        long now = currentPeriod();
+        if (!MessageDigest.isEqual(cookie, cookie(from, id, now))
+                && !MessageDigest.isEqual(cookie, cookie(from, id, now - 1))) {
+            return null;
+        }
+        Caller caller = in.choice(Caller.values());
+        byte[] share = in.bytes();
+        Reader copy = new Reader(Arrays.copyOf(in.array(), in.limit()));
+        copy.skip(in.position());
+        return new Knock(from, id, cookie, caller, share, copy);
+    }
+
+    /** Forgets claims whose cookies have expired, and returns the current period. */
+    public long currentPeriod() {
+        long now = env.nowNs() / COOKIE_PERIOD_NS;
+        if (now != period) {
+            claimedBefore = now == period + 1 ? claimed : new HashSet<>();
+            claimed = new HashSet<>();
+            period = now;
+        }
+        return now;
+    }
+
+    private byte[] cookie(Address address, long id, long forPeriod) {
+        byte[] context = new Writer().address(address).u64(id).u64(forPeriod).toBytes();
+        return Arrays.copyOf(Keys.derive(cookieKey, "cookie", context), COOKIE_BYTES);
+    }
+
+    /** A hello from a proved address, not yet decrypted. */
+    public final class Knock {
+        private final Address from;
+        private final long id;
+        private final byte[] cookie;
+        private final Caller caller;
+        private final byte[] share;
+        private final Reader sealedBody;
+
+        private Knock(Address from, long id, byte[] cookie, Caller caller, byte[] share, Reader sealedBody) {
+            this.from = from;
+            this.id = id;
+            this.cookie = cookie;
+            this.caller = caller;
+            this.share = share;
+            this.sealedBody = sealedBody;
+        }
+
+        public Caller caller() {
+            return caller;
+        }
+
+        /** Whether it was claimed before. Opening a hello twice would use its keys' counters twice. */
+        public boolean isRepeat() {
+            return claimed.contains(id) || claimedBefore.contains(id);
+        }
+
+        public void claim() {
+            claimed.add(id);
+        }
+
+        /** The costly step, for after {@link #claim()} and safe on any thread. Null if the hello is not authentic. */
+        public @Nullable Hello open() {
+            Ticket.Opened ticket = caller == Caller.TICKET ? Ticket.open(cellKey, share) : null;
+            byte[] secret = ticket != null ? ticket.secret() : caller == Caller.TICKET ? null : exchange.recover(share);
+            if (secret == null) {
+                return null;
+            }
+            SessionKeys keys = SessionKeys.derive(secret, id, cookie);
+            Writer body = new Writer();
+            if (!Aead.open(keys.dialerKey(), 0, sealedBody, body)) {
+                return null;
+            }
+            byte[] contents = ticket == null ? new byte[0] : ticket.contents();
+            return new Hello(caller, keys.atAcceptor(from), body.toBytes(), contents, keys.binding());
+        }
+    }
+}

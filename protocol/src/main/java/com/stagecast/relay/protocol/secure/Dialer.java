@@ -1,0 +1,143 @@
+package com.stagecast.relay.protocol.secure;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling side of the handshake that {@link Acceptor} describes. It repeats its last message until its owner drops
+ * it, which the owner does when a sealed answer opens in {@link #session()}, or when it gives up. A dialer is good for
+ * {@link Acceptor#COOKIE_PERIOD_NS}.
+ */
+public final class Dialer {
+    private static final long FIRST_RETRY_NS = 120 * Timing.MS;
+    private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
+
+    private final Env env;
+    private final Trust trust;
+    private final Address to;
+    private final Predicate<Certificate> wanted;
+    private final Greeting greeting;
+    private final long id;
+    private final long startedNs;
+    private byte[] message;
+    private long retryNs = FIRST_RETRY_NS;
+    private long sendAtNs;
+    private long busyForNs;
+    private @Nullable Session session;
+    private @Nullable Certificate peer;
+
+    /** What a hello says. The body is made from the handshake's binding, which a node signs. */
+    public record Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body) {
+        public static Greeting withToken(byte[] body) {
+            return new Greeting(Caller.TOKEN, null, binding -> body);
+        }
+
+        public static Greeting withTicket(Ticket ticket, byte[] body) {
+            return new Greeting(Caller.TICKET, ticket, binding -> body);
+        }
+    }
+
+    /** Says hello only to a node of the trusted cluster whose certificate is the wanted one. */
+    public Dialer(Env env, Trust trust, Address to, Predicate<Certificate> wanted, Greeting greeting) {
+        this.env = env;
+        this.trust = trust;
+        this.to = to;
+        this.wanted = wanted;
+        this.greeting = greeting;
+        id = env.random().nextLong();
+        startedNs = env.nowNs();
+        message = new Writer()
+                .u8(Datagram.PROBE)
+                .u64(id)
+                .u8(Datagram.VERSION)
+                .choice(greeting.caller())
+                .padTo(Acceptor.PROBE_BYTES)
+                .toBytes();
+    }
+
+    /** The session number, which follows the type in every datagram of this handshake and of its session. */
+    public long id() {
+        return id;
+    }
+
+    public long startedNs() {
+        return startedNs;
+    }
+
+    /** Null until an offer has been answered. */
+    public @Nullable Session session() {
+        return session;
+    }
+
+    public @Nullable Certificate peer() {
+        return peer;
+    }
+
+    /** How long the server asked us to stay away, or 0 if it has not. */
+    public long busyForNs() {
+        return busyForNs;
+    }
+
+    /** Takes an {@code OFFER} or a {@code BUSY} whose type and session have been read. */
+    public void onDatagram(int type, Reader in) {
+        if (type == Datagram.BUSY) {
+            busyForNs = Math.max(1, in.u16()) * Timing.MS;
+        } else if (type == Datagram.OFFER && session == null) {
+            onOffer(in);
+        }
+    }
+
+    /** Sends what is due, and returns when to call again. */
+    public long onTick() {
+        long now = env.nowNs();
+        if (now >= sendAtNs) {
+            env.send(to, message, message.length);
+            sendAtNs = now + retryNs;
+            retryNs = Math.min(retryNs * 3 / 2, LONGEST_RETRY_NS);
+        }
+        return sendAtNs;
+    }
+
+    private void onOffer(Reader in) {
+        if (in.u8() != Datagram.VERSION) {
+            env.counters().dropped("wrong_version").increment();
+            return;
+        }
+        byte[] cookie = in.raw(Acceptor.COOKIE_BYTES);
+        Certificate certificate = Certificate.read(in);
+        byte[] exchangeKey = in.raw(Exchange.KEY_BYTES);
+        byte[] signature = in.raw(SigningKey.SIGNATURE_BYTES);
+        Exchange.Agreement agreement =
+                wanted.test(certificate) && trust.accepts(certificate, Exchange.KEY_PURPOSE, exchangeKey, signature)
+                        ? agree(exchangeKey)
+                        : null;
+        if (agreement == null) {
+            env.counters().dropped("untrusted_node").increment();
+            return;
+        }
+        SessionKeys keys = SessionKeys.derive(agreement.secret(), id, cookie);
+        Writer hello = new Writer().u8(Datagram.HELLO).u64(id).raw(cookie);
+        hello.choice(greeting.caller()).bytes(agreement.share());
+        byte[] body = greeting.body().apply(keys.binding());
+        Aead.seal(keys.dialerKey(), 0, hello, body, body.length);
+        message = hello.toBytes();
+        session = keys.atDialer(to);
+        peer = certificate;
+        retryNs = FIRST_RETRY_NS;
+        sendAtNs = 0;
+    }
+
+    private Exchange.@Nullable Agreement agree(byte[] exchangeKey) {
+        Ticket ticket = greeting.ticket();
+        return ticket == null
+                ? new Exchange(env.random()).agreeWith(exchangeKey)
+                : new Exchange.Agreement(ticket.sealed(), ticket.secret());
+    }
+}

@@ -1,0 +1,44 @@
+package com.stagecast.relay.protocol.secure;
+
+import java.util.random.RandomGenerator;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/** An Ed25519 key. Each signature names its purpose, so that one made for one use is worthless for another. */
+public final class SigningKey {
+    public static final int KEY_BYTES = 32;
+    public static final int SIGNATURE_BYTES = 64;
+
+    private final byte[] secret;
+    private final byte[] publicKey = new byte[KEY_BYTES];
+
+    public SigningKey(byte[] secret) {
+        this.secret = secret.clone();
+        Ed25519.generatePublicKey(secret, 0, publicKey, 0);
+    }
+
+    public static SigningKey generate(RandomGenerator random) {
+        return new SigningKey(Keys.random(random, KEY_BYTES));
+    }
+
+    public byte[] secret() {
+        return secret.clone();
+    }
+
+    public byte[] publicKey() {
+        return publicKey.clone();
+    }
+
+    public byte[] sign(String purpose, byte[] message) {
+        byte[] signed = Keys.labelled(purpose, message);
+        byte[] signature = new byte[SIGNATURE_BYTES];
+        Ed25519.sign(secret, 0, publicKey, 0, signed, 0, signed.length, signature, 0);
+        return signature;
+    }
+
+    public static boolean verify(byte[] publicKey, String purpose, byte[] message, byte[] signature) {
+        byte[] signed = Keys.labelled(purpose, message);
+        return publicKey.length == KEY_BYTES
+                && signature.length == SIGNATURE_BYTES
+                && Ed25519.verify(signature, 0, publicKey, 0, signed, 0, signed.length);
+    }
+}

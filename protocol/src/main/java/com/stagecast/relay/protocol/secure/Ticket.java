@@ -1,0 +1,44 @@
+package com.stagecast.relay.protocol.secure;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets its holder open a session at any server of one cell with no key exchange and no look-up. The sealed part is
+ * shown in the clear, and is useless without the secret.
+ */
+public record Ticket(byte[] sealed, byte[] secret) {
+    private static final int SALT_BYTES = 16;
+
+    /** What a server of the cell finds in a ticket. */
+    record Opened(byte[] contents, byte[] secret) {}
+
+    public static Ticket issue(byte[] cellKey, RandomGenerator random, byte[] contents) {
+        byte[] salt = Keys.random(random, SALT_BYTES);
+        Writer sealed = new Writer().raw(salt);
+        Aead.seal(Keys.derive(cellKey, "ticket seal", salt), 0, sealed, contents, contents.length);
+        return new Ticket(sealed.toBytes(), Keys.derive(cellKey, "ticket secret", salt));
+    }
+
+    static @Nullable Opened open(byte[] cellKey, byte[] sealed) {
+        if (cellKey.length == 0 || sealed.length < SALT_BYTES) {
+            return null;
+        }
+        Reader in = new Reader(sealed);
+        byte[] salt = in.raw(SALT_BYTES);
+        Writer contents = new Writer();
+        return Aead.open(Keys.derive(cellKey, "ticket seal", salt), 0, in, contents)
+                ? new Opened(contents.toBytes(), Keys.derive(cellKey, "ticket secret", salt))
+                : null;
+    }
+
+    public void write(Writer out) {
+        out.bytes(sealed).raw(secret);
+    }
+
+    public static Ticket read(Reader in) {
+        return new Ticket(in.bytes(), in.raw(Keys.BYTES));
+    }
+}

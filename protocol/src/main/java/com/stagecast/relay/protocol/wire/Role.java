@@ -1,0 +1,11 @@
+package com.stagecast.relay.protocol.wire;
+
+/** What a node does. Each role is one state machine, on the UDP port that is its ordinal above the node's first. */
+public enum Role {
+    VOICE,
+    BRIDGE,
+    BROKER,
+    REGISTRY,
+    /** A cell's room server together with its directory shard. */
+    DIRECTORY
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.stagecast</groupId>
+    <artifactId>relay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>relay-sdk</artifactId>
+  <description>Listeners and speakers for applications</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.stagecast</groupId>
+    <artifactId>relay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>relay-sim</artifactId>
+  <description>A seeded world of virtual time and lossy networks, in which any state machine runs</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>
