@@ -1,0 +1,68 @@
+package com.stagecast.relay.drill.fault;
+
+/**
+ * One fault of a scenario. An enum constant's name, in lower case, is its name there.
+ *
+ * @param group the group of rooms that the pick names, or empty
+ * @param loss for {@code LOSSY}
+ * @param byNs for {@code DELAY} and {@code CLOCK_STEP}; for {@code SLOW_DISK}, the time of one sync; for
+ *     {@code CRASH_LOOP}, how long each life lasts
+ * @param duplicate for {@code CRASH_LOOP}: the share of its datagrams that a victim sends twice
+ * @param forNs how long it will last; a rolling restart is spread over this time
+ */
+public record Fault(
+        Kind kind, Target target, Pick pick, String group, double loss, long byNs, double duplicate, long forNs) {
+    /** A scenario's {@code do}. */
+    public enum Kind {
+        CRASH,
+        VANISH,
+        PAUSE,
+        DESTROY,
+        POWER_LOSS,
+        DISK_LOSS,
+        DISK_ROLLBACK,
+        SLOW_DISK,
+        LOSSY,
+        DELAY,
+        DEAF_TO_SERVERS,
+        MUTE_TO_LISTENERS,
+        CUT_FROM_OTHER_CELLS,
+        CLOCK_STEP,
+        CRASH_LOOP,
+        FLOOD,
+        ROLLING_RESTART
+    }
+
+    /** A scenario's {@code role}. A speaker is a client, so whoever plays it injects its faults, on its device. */
+    public enum Target {
+        VOICE,
+        BRIDGE,
+        BROKER,
+        REGISTRY,
+        DIRECTORY,
+        CONTROL,
+        SPEAKER,
+        MACHINE,
+        CELL
+    }
+
+    /** A scenario's {@code pick}, without its group. */
+    public enum Pick {
+        RANDOM,
+        BUSIEST,
+        MOST_ROOMS,
+        MOST_ROLES,
+        CARRYING,
+        LEADER,
+        CARRYING_SPEAKER,
+        NOT_CARRYING_SPEAKER,
+        ONE_CELL,
+        LARGEST_MINORITY,
+        ALL
+    }
+
+    /** A fault that needs no group and no number. */
+    public static Fault of(Kind kind, Target target, Pick pick, long forNs) {
+        return new Fault(kind, target, pick, "", 0, 0, 0, forNs);
+    }
+}

@@ -1,0 +1,42 @@
+package com.stagecast.relay.drill.rig;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+
+/** A simulated client's phone: an address, a clock, and a link below the SDK. It belongs to its shard's thread. */
+public interface Device {
+    /** Tells the judge what the link did, on the drill's clock, so that the relay is not blamed for it. */
+    interface Watcher {
+        Watcher NONE = new Watcher() {};
+
+        /** The link lost a datagram, whose first byte was {@code type}. */
+        default void onLost(boolean inbound, int type, long atNs) {}
+
+        /** The link holds everything back for this stretch. */
+        default void onStall(long fromNs, long untilNs) {}
+
+        /** An audio datagram reached the device. If {@code departed}, it came to an address that was given up. */
+        default void onAudio(boolean departed, long atNs) {}
+    }
+
+    /** Its clocks are not the drill's. */
+    Env env();
+
+    /** Starts the machine that was built on {@link #env()}. */
+    void run(Machine machine);
+
+    /** Has the machine ticked. Call it after calling into the machine from outside. */
+    void wake();
+
+    /** Moves to a new address without telling the machine. What is sent to the old one is lost. */
+    void changeAddress();
+
+    /** Stops running the machine for a while. Datagrams wait in a buffer of a socket's size, and the rest are lost. */
+    void freeze(long forNs);
+
+    /** Adds loss and a one-way delay to its link, for a fault. Zeroes undo it. */
+    void impair(double loss, long delayNs);
+
+    /** Stops the machine, with no goodbye. The watcher still hears of audio that is sent to it. */
+    void close();
+}

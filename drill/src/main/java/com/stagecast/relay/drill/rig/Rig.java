@@ -1,0 +1,63 @@
+package com.stagecast.relay.drill.rig;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.fault.Audience;
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.fault.Injection;
+import com.stagecast.relay.sdk.Relay;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a drill runs on: a simulated cluster, real processes on this machine, or one host's part of many. It is ready
+ * when it is handed over. The <em>director</em> is the thread that calls {@link #runUntil}; every method and callback
+ * belongs to it unless it says otherwise.
+ */
+public interface Rig extends AutoCloseable {
+    /** The drill's clock, on any thread: 0 when the cluster became ready, and the same on every host. */
+    long nowNs();
+
+    /** Has the director run a task at a time, or soon if that has passed. May be called on any thread. */
+    void at(long timeNs, Runnable task);
+
+    void runUntil(long timeNs);
+
+    /** Which of the scenario's clients this process plays. */
+    Share share();
+
+    /** The threads that carry clients. The simulation has one, which is also the director. */
+    List<Shard> shards();
+
+    /** Any thread. */
+    Relay relay();
+
+    /** A token that the cluster accepts for a day. Any thread. */
+    String token(String participant, String room, Claims.Access access);
+
+    Admin admin();
+
+    /** Every node that the cluster has had, on every host. Any thread. */
+    List<Node> nodes();
+
+    /** What the nodes on this host have counted and spent, by name, summed over their restarts. */
+    Map<String, Usage> usage();
+
+    /** Picks the fault's victims and starts it. The caller undoes it. */
+    Injection inject(Fault fault, Audience audience);
+
+    /** Starts a cell like the others, registers it, and returns its name. */
+    String addCell();
+
+    /** Destroys a share of a cell's voice servers, starts as many new ones, and returns those destroyed. */
+    List<Node> replaceServers(String cell, double share);
+
+    /** The longest that any node on this host went on sending audio to a node that a fault had silenced. */
+    long staleSendNs();
+
+    /** What went wrong with the rig itself, such as a fault that missed or a node that died unasked. */
+    List<String> troubles();
+
+    @Override
+    void close();
+}
