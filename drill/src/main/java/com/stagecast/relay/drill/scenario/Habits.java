@@ -1,0 +1,29 @@
+package com.stagecast.relay.drill.scenario;
+
+/**
+ * What clients do besides listening.
+ *
+ * @param clockOffsetMs how wrong each client's wall clock is
+ * @param addressChangeEveryS the mean time between changes of a client's address; zero for never
+ * @param stopReading who freezes, once
+ */
+public record Habits(Draw clockOffsetMs, Draw addressChangeEveryS, Episode stopReading, Impatience impatient) {
+    /** A share of listeners gives up on a slow join: {@code abandon} of those quit, and the rest start again. */
+    public record Impatience(double share, Draw restartAfterMs, double abandon) {
+        static Impatience read(Table in) {
+            if (!in.keys().isEmpty()) {
+                in.require("share", "restart_after_ms");
+            }
+            return new Impatience(
+                    in.share("share"), in.draw("restart_after_ms", Draw.ZERO, 10, Table.MAX), in.share("abandon"));
+        }
+    }
+
+    static Habits read(Table in) {
+        return new Habits(
+                in.draw("client_clock_offset_ms", Draw.ZERO, -1e12, 1e12),
+                in.draw("address_change_every_s", Draw.ZERO, 0.1, Table.MAX),
+                in.table("stop_reading", Episode::read),
+                in.table("impatient", Impatience::read));
+    }
+}

@@ -1,0 +1,76 @@
+package com.stagecast.relay.drill.scenario;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** A measured value at the top of the report, on which a scenario can set a limit. */
+public enum Key {
+    LOST_ACKS,
+    OUT_OF_ORDER,
+    DUPLICATES,
+    WRONG_ROOM_OR_BYTES,
+    PLAYED_LATE,
+    FENCED_FRAMES,
+    TWO_HOLDERS,
+    HALF_JOINS,
+    GAP_MS,
+    GAP_MS_WITH_NO_CONTROL,
+    ROLLING_RESTART_GAP_MS,
+    ADDRESS_CHANGE_GAP_MS,
+    FRAMES_LOST_IN_FAULTS,
+    CONCEALED_MS,
+    PLAYOUT_DELAY_MS,
+    LATENCY_P99_MS,
+    DELIVERED,
+    DELIVERED_WORST_LISTENER,
+    FIRST_FRAME_S,
+    HANDOFF_P99_MS,
+    CONTROL_P99_MS,
+    DELIVERED_OF_LINK_ALLOWS,
+    REJOIN_S,
+    OVERLOAD_CLEARED_S,
+    CONTROL_BACK_S,
+    STALE_SEND_S,
+    JOINS_REFUSED,
+    SEATED_EVICTED,
+    BYSTANDERS_MOVED,
+    SEATS_FILLED_UNDER_OVERLOAD,
+    LISTENERS_PEAK,
+    DELIVERIES,
+    FRAMES_PER_DATAGRAM,
+    CROSSINGS_PER_FRAME_PER_CELL,
+    LISTENERS_PER_CORE;
+
+    /** The key as it is written in scenarios and reports. */
+    public String word() {
+        return Table.word(this);
+    }
+
+    /** Whether it counts violations of a promise that holds whatever fails. */
+    public boolean isViolation() {
+        return compareTo(HALF_JOINS) <= 0;
+    }
+
+    public boolean isLowerLimit() {
+        return name().startsWith("DELIVERED") || this == SEATS_FILLED_UNDER_OVERLOAD || this == LISTENERS_PER_CORE;
+    }
+
+    static Map<Key, Double> readLimits(Table in) {
+        Map<Key, Double> limits = new EnumMap<>(Key.class);
+        for (Key key : values()) {
+            if (in.has(key.word())) {
+                limits.put(key, in.number(key.word(), 0, 1e15));
+            }
+        }
+        for (JsonNode word : in.list("zero")) {
+            Key key = in.choice("zero", word.asText(), Key.class);
+            if (key.isLowerLimit()) {
+                throw in.bad("zero", "cannot hold " + key.word() + ", whose limit is a lower one");
+            }
+            limits.put(key, 0.0);
+        }
+        return Collections.unmodifiableMap(limits);
+    }
+}

@@ -1,0 +1,44 @@
+package com.stagecast.relay.drill.scenario;
+
+/**
+ * The network between a client and every server, in both directions.
+ *
+ * @param rttMs drawn once for each client
+ * @param jitterMs each datagram is delayed by up to this much more; drawn once for each client
+ * @param loss the share of datagrams lost, in bursts of {@code burstPackets}
+ * @param reorder the share of datagrams that later ones pass
+ * @param stallEveryS time between stalls, in which datagrams are held for {@code stallMs}; zero for none
+ */
+public record Link(
+        String name,
+        Draw rttMs,
+        Draw jitterMs,
+        double loss,
+        Draw burstPackets,
+        double reorder,
+        double duplicate,
+        Draw stallEveryS,
+        Draw stallMs) {
+    public static final Link PERFECT =
+            new Link("perfect", Draw.ZERO, Draw.ZERO, 0, Draw.of(1), 0, 0, Draw.ZERO, Draw.ZERO);
+
+    static Link read(String name, Table in) {
+        if (in.has("stall_every_s") || in.has("stall_ms")) {
+            in.require("stall_every_s", "stall_ms");
+        }
+        return new Link(
+                name,
+                in.draw("rtt_ms"),
+                in.draw("jitter_ms"),
+                in.share("loss"),
+                in.draw("burst_packets", Draw.of(1), 1, 10_000),
+                in.share("reorder"),
+                in.share("duplicate"),
+                in.draw("stall_every_s", Draw.ZERO, 0.01, Table.MAX),
+                in.draw("stall_ms"));
+    }
+
+    public boolean isClean() {
+        return loss == 0;
+    }
+}

@@ -1,0 +1,162 @@
+package com.stagecast.relay.drill.scenario;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a drill plays. Times count from when the cluster is ready.
+ *
+ * @param source the TOML text, which with the seed is all that another host needs to play its part
+ * @param faults in the order in which they fire
+ */
+public record Scenario(
+        String source,
+        String name,
+        long seed,
+        String about,
+        Scale scale,
+        List<RoomGroup> rooms,
+        Link speakerLink,
+        List<LinkShare> listenerLinks,
+        Habits habits,
+        List<Event> events,
+        List<Fault> faults,
+        Map<Key, Double> pass,
+        Map<Key, Double> goal) {
+    /** The share of listeners who are on one kind of link. */
+    public record LinkShare(Link link, double share) {}
+
+    public static Scenario read(Path file) throws IOException {
+        return parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+    }
+
+    public static Scenario parse(String toml) {
+        return parse(toml, null);
+    }
+
+    /** The same scenario, with everything drawn again. */
+    public Scenario withSeed(long newSeed) {
+        return parse(source, newSeed);
+    }
+
+    public Seeds seeds() {
+        return new Seeds(seed);
+    }
+
+    /** Draws a listener's link. */
+    public Link listenerLink(RandomGenerator random) {
+        double left = random.nextDouble();
+        for (LinkShare each : listenerLinks) {
+            left -= each.share;
+            if (left < 0) {
+                return each.link;
+            }
+        }
+        return listenerLinks.getLast().link;
+    }
+
+    private static Scenario parse(String toml, @Nullable Long seed) {
+        try {
+            String text = toml.startsWith("\uFEFF") ? toml.substring(1) : toml;
+            return Table.read(new TomlMapper().readTree(text), "", in -> fromTable(in, text, seed));
+        } catch (JsonProcessingException e) {
+            String where =
+                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+            throw new BadScenarioException("not TOML" + where + ": " + e.getOriginalMessage());
+        }
+    }
+
+    private static Scenario fromTable(Table in, String source, @Nullable Long chosenSeed) {
+        in.require("name", "scale", "rooms");
+        long writtenSeed = in.wholeLong("seed", 1);
+        long seed = chosenSeed == null ? writtenSeed : chosenSeed;
+        Scale scale = in.table("scale", Scale::read);
+        Map<String, Link> links = in.table("link", all -> byName(all, Link::read));
+        links.putIfAbsent(Link.PERFECT.name(), Link.PERFECT);
+        Map<String, Talk> talks = in.table("talk", all -> byName(all, (_, table) -> Talk.read(table)));
+        talks.putIfAbsent("steady", Talk.STEADY);
+        List<RoomGroup> rooms = groups(in, talks);
+        RandomGenerator random = new Seeds(seed).stream("faults", 0);
+        return new Scenario(
+                source,
+                in.text("name", ""),
+                seed,
+                in.text("about", ""),
+                scale,
+                rooms,
+                named(in, "speaker_link", in.text("speaker_link", Link.PERFECT.name()), "link", links),
+                listenerLinks(in, links),
+                Habits.read(in),
+                in.tables("events", table -> Event.read(table, scale, rooms)).stream()
+                        .sorted(Comparator.comparingLong(Event::atNs))
+                        .toList(),
+                in.tables("faults", table -> Fault.read(table, scale, rooms, random)).stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparingLong(Fault::atNs))
+                        .toList(),
+                in.table("pass", Key::readLimits),
+                in.table("goal", Key::readLimits));
+    }
+
+    private static List<RoomGroup> groups(Table in, Map<String, Talk> talks) {
+        List<RoomGroup> groups = in.tables("rooms", table -> RoomGroup.read(table, talks));
+        if (groups.isEmpty()) {
+            throw in.bad("rooms", "needs at least one group");
+        }
+        Set<String> ids = new HashSet<>();
+        for (RoomGroup group : groups) {
+            if (!ids.add(group.id())) {
+                throw in.bad("rooms", "has two groups with the id \"" + group.id() + "\"");
+            }
+        }
+        return groups;
+    }
+
+    private static List<LinkShare> listenerLinks(Table in, Map<String, Link> links) {
+        List<LinkShare> shares = in.table(
+                "listener_links",
+                table -> table.keys().stream()
+                        .map(name -> new LinkShare(named(table, name, name, "link", links), table.share(name)))
+                        .toList());
+        double total = shares.stream().mapToDouble(LinkShare::share).sum();
+        if (!shares.isEmpty() && Math.abs(total - 1) > 0.011) {
+            throw in.bad("listener_links", "has shares that add up to " + (float) total + ", not 1");
+        }
+        return shares.isEmpty() ? List.of(new LinkShare(Link.PERFECT, 1)) : shares;
+    }
+
+    private static <T> Map<String, T> byName(Table all, BiFunction<String, Table, T> reader) {
+        Map<String, T> values = new LinkedHashMap<>();
+        all.keys().forEach(name -> values.put(name, all.table(name, table -> reader.apply(name, table))));
+        return values;
+    }
+
+    static <T> T named(Table in, String key, String name, String table, Map<String, T> defined) {
+        T value = defined.get(name);
+        if (value == null) {
+            throw in.bad(key, "names \"" + name + "\", but there is no [" + table + "." + name + "]");
+        }
+        return value;
+    }
+
+    static int group(Table in, String key, String id, List<RoomGroup> groups) {
+        List<String> ids = groups.stream().map(RoomGroup::id).toList();
+        if (!ids.contains(id)) {
+            throw in.bad(key, "must name one of the room groups " + ids + ", not \"" + id + "\"");
+        }
+        return ids.indexOf(id);
+    }
+}
