@@ -1,0 +1,50 @@
+package com.stagecast.relay.control.ops;
+
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+
+/**
+ * The cluster's records, with how each part is doing as one member of the registry sees it.
+ *
+ * @param barriers how many fences have yet to pass
+ */
+public record ClusterInfo(
+        long version,
+        String leader,
+        int rooms,
+        int barriers,
+        List<CellInfo> cells,
+        List<SlotInfo> slots,
+        List<NodeInfo> nodes) {
+
+    /** Whether a node was heard from lately. It is unknown for one in a cell that does not answer. */
+    public enum Health {
+        UP,
+        DOWN,
+        UNKNOWN
+    }
+
+    /** {@code drainByMs} is a Unix time, or 0. A drain is done when {@code listeners} is 0 and the cell is up. */
+    public record CellInfo(
+            String name, Health health, int weight, long drainByMs, long listeners, long seats, List<String> voters) {}
+
+    /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
+    public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}
+
+    /** {@code fed} says whether a voice server is getting audio from a bridge. */
+    public record NodeInfo(
+            String name,
+            Health health,
+            List<Role> roles,
+            String cell,
+            Lane lane,
+            boolean spare,
+            String region,
+            String machine,
+            String address,
+            int seats,
+            long listeners,
+            boolean fed,
+            long drainByMs) {}
+}

@@ -1,0 +1,20 @@
+package com.stagecast.relay.control.ops;
+
+/**
+ * Something that happened to a room.
+ *
+ * @param id rises from each event to the next, with gaps
+ * @param participant the speaker or the one removed, or empty
+ * @param grant the room's grant after the event
+ */
+public record Event(long id, Type type, long atMs, String room, long roomId, String participant, long grant) {
+    /** These are stored, so the list grows only at its end. */
+    public enum Type {
+        ROOM_CREATED,
+        ROOM_ENDED,
+        CELLS_ASSIGNED,
+        FLOOR_GRANTED,
+        FLOOR_REVOKED,
+        PARTICIPANT_REMOVED
+    }
+}

@@ -1,0 +1,61 @@
+package com.stagecast.relay.control.ops;
+
+import java.util.List;
+
+/** A question. Its answer shows every write that was acknowledged before it was asked. */
+public sealed interface Read<A> extends Request<A> {
+    record GetRoom(String room) implements Read<RoomInfo> {}
+
+    /** The rooms by name, starting after one; after the empty name for the first page. */
+    record ListRooms(String after, int limit) implements Read<RoomPage> {}
+
+    record GetCounts(String room) implements Read<Counts> {}
+
+    record GetAssignment(String room, String participant) implements Read<Assignment> {}
+
+    /** A room's listeners by name, starting after one. */
+    record ListListeners(String room, String after, int limit) implements Read<ListenerPage> {}
+
+    /** The room and floor events after an event's id, of one room or, with the empty name, of all. */
+    record ListEvents(String room, long after, int limit) implements Read<EventPage> {}
+
+    /** Who came and went since a cursor that an earlier page gave. The empty cursor means now. */
+    record ListPresence(String room, String cursor) implements Read<PresencePage> {}
+
+    record GetCluster() implements Read<ClusterInfo> {}
+
+    record ListWebhooks() implements Read<Webhooks> {}
+
+    /** {@code next} is where the next page starts after, or empty on the last page. */
+    record RoomPage(List<RoomInfo> rooms, String next) {}
+
+    /** {@code silentCells} did not answer, so their listeners are left out, here and in the other answers. */
+    record Counts(long listeners, List<CellCount> cells, List<String> silentCells) {}
+
+    record CellCount(String cell, long listeners) {}
+
+    /**
+     * The newest assignment that any cell has for a listener.
+     *
+     * @param cell empty if no cell that answered has one
+     * @param server the live voice server that seats the listener, or empty if none does
+     */
+    record Assignment(String participant, String cell, long generation, String server, List<String> silentCells) {}
+
+    record ListenerPage(List<Listener> listeners, String next, List<String> silentCells) {}
+
+    record Listener(String participant, String cell, long generation, String server) {}
+
+    /** {@code missed} says that events after the given id are no longer kept. {@code next} is the id to go on from. */
+    record EventPage(List<Event> events, long next, boolean missed) {}
+
+    record PresencePage(List<Presence> events, String cursor, boolean missed, List<String> silentCells) {}
+
+    /** Of a participant's events the one with the highest generation is true, and within a generation the leaving. */
+    record Presence(String participant, long generation, boolean present, String cell) {}
+
+    record Webhooks(List<Webhook> webhooks) {}
+
+    /** {@code delivered} is the id of the last event that the receiver is known to have taken. */
+    record Webhook(String name, String url, String secret, long delivered) {}
+}

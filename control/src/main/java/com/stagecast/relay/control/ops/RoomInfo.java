@@ -1,0 +1,24 @@
+package com.stagecast.relay.control.ops;
+
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Room;
+import java.util.List;
+
+/** A room as callers see it. Its id tells it from earlier rooms of the same name. */
+public record RoomInfo(String name, long id, List<String> cells, Handoff handoff, Floor floor, List<Integer> slots) {
+    /** Whether a new speaker waits until the last one's frames have expired everywhere. */
+    public enum Handoff {
+        BARRIER,
+        FAST
+    }
+
+    public static RoomInfo of(Room room) {
+        return new RoomInfo(
+                room.name(),
+                room.id(),
+                room.cells(),
+                room.fastHandoff() ? Handoff.FAST : Handoff.BARRIER,
+                room.floor(),
+                List.of(room.slotA(), room.slotB()));
+    }
+}

@@ -1,0 +1,77 @@
+package com.stagecast.relay.control.ops;
+
+import com.stagecast.relay.core.catalog.Node;
+import java.util.List;
+
+/** A change to the registry. A write to a room answers with the room as that write left it. */
+public sealed interface Write<A> extends Request<A> {
+    /** As the expected grant: whichever it is. */
+    long ANY_GRANT = -1;
+
+    /**
+     * Opens a room.
+     *
+     * @param cells where its listeners may sit, or empty for any cell
+     * @param region where its speakers are, or empty
+     */
+    record CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region)
+            implements Write<RoomInfo> {
+        public CreateRoom(String room) {
+            this(room, List.of(), RoomInfo.Handoff.BARRIER, "");
+        }
+    }
+
+    record EndRoom(String room) implements Write<RoomInfo> {}
+
+    record AssignCells(String room, List<String> cells) implements Write<RoomInfo> {}
+
+    /**
+     * Answers once the barrier has passed. A speaker who has the floor already keeps the grant. Of two that contest
+     * the floor both succeed, and the higher grant holds it.
+     */
+    record GrantFloor(String room, String speaker, long expectedGrant) implements Write<RoomInfo> {
+        public GrantFloor(String room, String speaker) {
+            this(room, speaker, ANY_GRANT);
+        }
+    }
+
+    /** Answers once the barrier has passed. A floor that is free already keeps its grant. */
+    record RevokeFloor(String room, long expectedGrant) implements Write<RoomInfo> {
+        public RevokeFloor(String room) {
+            this(room, ANY_GRANT);
+        }
+    }
+
+    /** Unseats a participant, takes the floor from them, and voids the tokens that they have for the room. */
+    record RemoveParticipant(String room, String participant) implements Write<RoomInfo> {}
+
+    /** Adds a node, and its cell if that is new, or changes the address, place or seats of one. */
+    record PutNode(Node node) implements Write<Change> {}
+
+    record RemoveNode(String node) implements Write<Change> {}
+
+    /** Adds a cell, or sets its weight. */
+    record PutCell(String cell, int weight) implements Write<Change> {}
+
+    /** Removes a cell together with its nodes. */
+    record RemoveCell(String cell) implements Write<Change> {}
+
+    /** Moves a voice server's or a cell's listeners, or a broker's slots, elsewhere within a time. */
+    record Drain(Target target, String name, long withinMs) implements Write<Change> {}
+
+    record CancelDrain(Target target, String name) implements Write<Change> {}
+
+    /** Has room and floor events posted to a URL, from now on. */
+    record PutWebhook(String name, String url) implements Write<Change> {}
+
+    record RemoveWebhook(String name) implements Write<Change> {}
+
+    /** What can be drained. */
+    enum Target {
+        NODE,
+        CELL
+    }
+
+    /** The catalog version from which a change to the cluster holds. */
+    record Change(long version) {}
+}

@@ -1,0 +1,28 @@
+package com.stagecast.relay.control.uplink;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a cell's directory tells the registry. Rooms are given by their ids. */
+public interface CellRecords {
+    /** A listener's assignment to this cell, with the live voice server that claims it, or the empty name. */
+    record Seat(String participant, long generation, String server) {}
+
+    /** A live voice server, and whether its feed is alive. */
+    record Server(String name, long listeners, boolean fed) {}
+
+    /** Whether this member speaks for the cell. The other methods are called only while it does. */
+    boolean isLeader();
+
+    /** How many of a room's listeners are listed. */
+    long count(long room);
+
+    List<Server> servers();
+
+    /** A room's listed listeners in the order of {@link String#compareTo}, starting after a name. */
+    List<Seat> listeners(long room, String after, int limit);
+
+    /** Reads through the log, and gives null if there is no assignment. It does not call back if the read fails. */
+    void assignment(long room, String participant, Consumer<@Nullable Seat> done);
+}

@@ -1,0 +1,110 @@
+package com.stagecast.relay.control.uplink;
+
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * What the registry asks a cell. Cells report nothing unasked, so the registry's work follows its callers and not the
+ * number of listeners. Each question also knows the format of its reply.
+ */
+public sealed interface Question<R> {
+    /** The most listeners or presence events in one reply. */
+    int MAX_ITEMS = 200;
+
+    void writeReply(Writer out, R reply);
+
+    R readReply(Reader in);
+
+    record Count(long room) implements Question<Long> {
+        @Override
+        public void writeReply(Writer out, Long reply) {
+            out.varint(reply);
+        }
+
+        @Override
+        public Long readReply(Reader in) {
+            return (long) in.count();
+        }
+    }
+
+    /** Its reply has one seat, or none. */
+    record Find(long room, String participant) implements ForSeats {}
+
+    record Listeners(long room, String after, int limit) implements ForSeats {}
+
+    record Servers() implements Question<List<CellRecords.Server>> {
+        @Override
+        public void writeReply(Writer out, List<CellRecords.Server> reply) {
+            out.list(
+                    reply,
+                    (w, each) -> w.text(each.name()).varint(each.listeners()).bool(each.fed()));
+        }
+
+        @Override
+        public List<CellRecords.Server> readReply(Reader in) {
+            return in.list(r -> new CellRecords.Server(r.text(), r.count(), r.bool()));
+        }
+    }
+
+    /** Asks for the events from a sequence number on, or with 0 only for the next number. */
+    record Presence(long room, long from) implements Question<PresenceLog.Page> {
+        @Override
+        public void writeReply(Writer out, PresenceLog.Page reply) {
+            out.list(
+                    reply.events(),
+                    (w, each) ->
+                            w.text(each.participant()).varint(each.generation()).bool(each.present()));
+            out.varint(reply.next()).bool(reply.missed());
+        }
+
+        @Override
+        public PresenceLog.Page readReply(Reader in) {
+            return new PresenceLog.Page(
+                    in.list(r -> new PresenceLog.Event(room, r.text(), r.varint(), r.bool())), in.varint(), in.bool());
+        }
+    }
+
+    /** A question that is answered with seats. */
+    sealed interface ForSeats extends Question<List<CellRecords.Seat>> {
+        @Override
+        default void writeReply(Writer out, List<CellRecords.Seat> reply) {
+            out.list(
+                    reply,
+                    (w, each) ->
+                            w.text(each.participant()).varint(each.generation()).text(each.server()));
+        }
+
+        @Override
+        default List<CellRecords.Seat> readReply(Reader in) {
+            return in.list(r -> new CellRecords.Seat(r.text(), r.varint(), r.text()));
+        }
+    }
+
+    /** Clears the writer, and writes this question with its topic and the nonce that its reply will carry. */
+    default Writer write(Writer out, long nonce) {
+        out.clear().choice(Topic.CELL).u64(nonce);
+        return switch (this) {
+            case Count(long room) -> out.u8(1).varint(room);
+            case Find(long room, String participant) -> out.u8(2).varint(room).text(participant);
+            case Listeners(long room, String after, int limit) ->
+                out.u8(3).varint(room).text(after).varint(limit);
+            case Servers() -> out.u8(4);
+            case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
+        };
+    }
+
+    /** Reads what follows the nonce. */
+    static Question<?> read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new Count(in.varint());
+            case 2 -> new Find(in.varint(), in.text());
+            case 3 -> new Listeners(in.varint(), in.text(), Math.min(in.count(), MAX_ITEMS));
+            case 4 -> new Servers();
+            case 5 -> new Presence(in.varint(), in.varint());
+            default -> throw new MalformedException("unknown question");
+        };
+    }
+}

@@ -1,0 +1,101 @@
+package com.stagecast.relay.control.uplink;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * A room server's side of its links to the registry. It passes fence messages between the cell's bridges and the
+ * registry, which needs no majority of the directory, and answers the registry's {@link Question}s. It has no timers.
+ */
+public final class Uplink {
+    /** Many seconds' worth of the requests of bridges that have just started. */
+    private static final int MAX_LEASE_REQUESTS = 256;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final CellRecords records;
+    private final PresenceLog presence = new PresenceLog();
+    private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
+    private final Writer out = new Writer();
+
+    /** Takes over the mesh's topics {@code FENCE} and {@code CELL}. */
+    public Uplink(NodeContext context, Mesh mesh, CellRecords records) {
+        this.env = context.env();
+        this.mesh = mesh;
+        this.records = records;
+        mesh.on(Topic.FENCE, this::onFence);
+        mesh.on(Topic.CELL, this::onQuestion);
+    }
+
+    public PresenceLog presence() {
+        return presence;
+    }
+
+    private void onFence(Link from, Reader in) {
+        switch (FenceMessage.read(in)) {
+            case FenceMessage.Progress progress
+            when from.role() == Role.BRIDGE && progress.bridge().equals(from.node()) -> tellRegistry(progress);
+            case FenceMessage.LeaseRequest request
+            when from.role() == Role.BRIDGE -> {
+                leaseRequests.put(request.nonce(), from);
+                if (leaseRequests.size() > MAX_LEASE_REQUESTS) {
+                    leaseRequests.pollFirstEntry();
+                    env.counters().dropped("unanswered_lease_request").increment();
+                }
+                tellRegistry(request);
+            }
+            case FenceMessage.LeaseGrant grant
+            when from.role() == Role.REGISTRY -> {
+                Link bridge = leaseRequests.remove(grant.nonce());
+                if (bridge != null) {
+                    bridge.send(grant.write(out));
+                }
+            }
+            default -> throw new MalformedException("not a fence message for a room server");
+        }
+    }
+
+    private void tellRegistry(FenceMessage message) {
+        message.write(out);
+        mesh.links(Role.REGISTRY).forEach(member -> member.send(out));
+    }
+
+    private void onQuestion(Link from, Reader in) {
+        if (from.role() != Role.REGISTRY) {
+            throw new MalformedException("only the registry asks questions");
+        }
+        long nonce = in.u64();
+        Question<?> question = Question.read(in);
+        if (!records.isLeader()) {
+            return;
+        }
+        switch (question) {
+            case Question.Count count -> reply(from, nonce, count, records.count(count.room()));
+            case Question.Servers servers -> reply(from, nonce, servers, records.servers());
+            case Question.Presence since -> reply(from, nonce, since, presence.read(since.room(), since.from()));
+            case Question.Listeners page ->
+                reply(from, nonce, page, records.listeners(page.room(), page.after(), page.limit()));
+            case Question.Find find ->
+                records.assignment(
+                        find.room(),
+                        find.participant(),
+                        seat -> reply(from, nonce, find, seat == null ? List.of() : List.of(seat)));
+        }
+    }
+
+    private <R> void reply(Link to, long nonce, Question<R> question, R reply) {
+        question.writeReply(out.clear(), reply);
+        ReplyParts.send(to, nonce, env.random().nextLong(), out);
+    }
+}
