@@ -1,0 +1,79 @@
+package com.stagecast.relay.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code stagecast} command. A subcommand reports bad input with an {@link IllegalArgumentException} (exit status
+ * 2), and other trouble with a {@link Failure} or an {@link IOException} (1). Only a bug prints a stack trace.
+ */
+@Command(
+        name = "stagecast",
+        description = "A live voice relay.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler(Main::onBadArguments)
+                .setExecutionExceptionHandler(Main::onFailure);
+    }
+
+    private static int onBadArguments(ParameterException problem, String[] args) {
+        CommandLine command = problem.getCommandLine();
+        if (args.length == 0) {
+            command.usage(command.getErr());
+            return ExitCode.USAGE;
+        }
+        complain(command, problem.getMessage(), ExitCode.USAGE);
+        UnmatchedArgumentException.printSuggestions(problem, command.getErr());
+        command.getErr().println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return ExitCode.USAGE;
+    }
+
+    private static int onFailure(Exception problem, CommandLine command, ParseResult parsed) throws Exception {
+        return switch (problem) {
+            case UncheckedIOException e when e.getCause() != null -> onFailure(e.getCause(), command, parsed);
+            case NoSuchFileException e -> complain(command, "there is no file " + e.getMessage(), ExitCode.USAGE);
+            case AccessDeniedException e -> complain(command, "no permission for " + e.getFile(), ExitCode.SOFTWARE);
+            case IllegalArgumentException e -> complain(command, e.getMessage(), ExitCode.USAGE);
+            case IOException e when e.getMessage() != null -> complain(command, e.getMessage(), ExitCode.SOFTWARE);
+            case Failure e -> complain(command, e.getMessage(), ExitCode.SOFTWARE);
+            default -> throw problem;
+        };
+    }
+
+    private static int complain(CommandLine command, @Nullable String message, int status) {
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+        return status;
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"stagecast " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package com.stagecast.relay.host;
+
+import com.stagecast.relay.host.linux.Waiter;
+import com.stagecast.relay.host.send.LoadMeter;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A thread that runs machines: it takes tasks from other threads, sleeps when it can, and measures itself. */
+public abstract class Loop implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
+    private static final int MAX_POSTED = 65_536;
+    private static final int MAX_POSTED_PER_TURN = 256;
+    private static final long RETRY_TICK_NS = 10 * Timing.MS;
+    private static final long STALL_WINDOW_NS = 60 * Timing.SECOND;
+    private static final long HUNG_NS = 10 * Timing.SECOND;
+
+    private final Counters counters = new Counters();
+    private final Counter worstStallUs = counters.get("loop_worst_stall_us");
+    private final Counter loadPercent = counters.get("loop_load_percent");
+    private final Counter errors = counters.get("loop_errors_total");
+    private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>(MAX_POSTED);
+    private final Queue<Runnable> postedByItself = new ArrayDeque<>();
+    private final AtomicBoolean sleeping = new AtomicBoolean();
+    private final LoadMeter meter = new LoadMeter();
+    private final Waiter waiter;
+    private final Thread thread;
+    private volatile boolean closed;
+    private volatile long lastTurnNs = System.nanoTime();
+    private long stallWindowStartNs = lastTurnNs;
+    private long stallNs;
+    private long previousStallNs;
+    private long nextLogNs;
+
+    protected Loop(String name, int watchedFd) throws IOException {
+        waiter = new Waiter(watchedFd);
+        thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+    }
+
+    /** Receives, calls {@link #runPosted}, ticks and sends. Returns when the next turn is due. */
+    protected abstract long turn();
+
+    /** Called a few times a second, to read what is too dear to read in every turn. */
+    protected abstract void measure();
+
+    /** Called once, after the last turn. */
+    protected abstract void release();
+
+    public final long nowNs() {
+        return System.nanoTime();
+    }
+
+    public final Counters counters() {
+        return counters;
+    }
+
+    /** The share of the last moments, from 0 to 1, for which the thread was awake. */
+    public double load() {
+        return meter.load();
+    }
+
+    /** Runs a task on the loop's thread. Another thread waits here while the queue is full. */
+    public final void post(Runnable task) {
+        if (isOnLoop()) {
+            postedByItself.add(task);
+            return;
+        }
+        try {
+            boolean queued = posted.offer(task);
+            while (!queued && !closed) {
+                queued = posted.offer(task, 100, TimeUnit.MILLISECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        if (sleeping.compareAndSet(true, false)) {
+            waiter.wake();
+        }
+    }
+
+    /** Computes a value on the loop's thread. */
+    public final <T> CompletableFuture<T> ask(Supplier<T> question) {
+        return CompletableFuture.supplyAsync(question, this::post);
+    }
+
+    /** Whether the thread runs, and is not stuck in one turn. */
+    public final boolean isAlive() {
+        return thread.isAlive() && nowNs() - lastTurnNs < HUNG_NS;
+    }
+
+    /** Stops after the current turn, and waits for that unless it is called from the loop itself. */
+    @Override
+    public final void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        if (thread.getState() == Thread.State.NEW) {
+            thread.start();
+        }
+        waiter.wake();
+        try {
+            if (!isOnLoop()) {
+                thread.join(HUNG_NS / Timing.MS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    protected final void startThread() {
+        thread.start();
+    }
+
+    protected final boolean isOnLoop() {
+        return Thread.currentThread().equals(thread);
+    }
+
+    protected final void runPosted() {
+        for (int left = postedByItself.size(); left > 0; left--) {
+            runSafely(postedByItself.remove());
+        }
+        for (int left = Math.min(posted.size(), MAX_POSTED_PER_TURN); left > 0; left--) {
+            runSafely(posted.remove());
+        }
+    }
+
+    protected final void deliver(Machine machine, Address from, Reader datagram) {
+        try {
+            machine.onDatagram(from, datagram);
+        } catch (MalformedException e) {
+            counters.dropped("malformed").increment();
+        } catch (RuntimeException e) {
+            survive(e);
+        }
+    }
+
+    protected final long tick(Machine machine) {
+        try {
+            return machine.onTick();
+        } catch (RuntimeException e) {
+            survive(e);
+            return nowNs() + RETRY_TICK_NS;
+        }
+    }
+
+    private void runSafely(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            survive(e);
+        }
+    }
+
+    /** A bug that one datagram can reach must not become a way to stop every node that the datagram is sent to. */
+    private void survive(RuntimeException bug) {
+        errors.increment();
+        if (nowNs() >= nextLogNs) {
+            nextLogNs = nowNs() + Timing.SECOND;
+            LOG.error("{} hit a bug and carries on", thread.getName(), bug);
+        }
+    }
+
+    private void run() {
+        try (waiter) {
+            while (!closed) {
+                long dueNs = turn();
+                long endNs = nowNs();
+                stallNs = Math.max(stallNs, endNs - lastTurnNs);
+                if (meter.update(endNs)) {
+                    publish(endNs);
+                }
+                sleepUntil(endNs, Math.min(dueNs, endNs + LoadMeter.WINDOW_NS));
+            }
+        } finally {
+            closed = true;
+            release();
+        }
+    }
+
+    private void sleepUntil(long fromNs, long dueNs) {
+        long wokeNs = fromNs;
+        if (dueNs > fromNs && postedByItself.isEmpty()) {
+            sleeping.set(true);
+            if (posted.isEmpty()) {
+                waiter.await(dueNs - fromNs);
+                // Oversleeping, as in a collector's pause, is a stall like any other.
+                wokeNs = Math.min(nowNs(), dueNs);
+                meter.slept(wokeNs - fromNs);
+            }
+            sleeping.set(false);
+        }
+        lastTurnNs = wokeNs;
+    }
+
+    /** The worst stall covers the last one to two minutes, so that no scrape misses it and an alert can end. */
+    private void publish(long nowNs) {
+        worstStallUs.set(Math.max(stallNs, previousStallNs) / 1000);
+        loadPercent.set(Math.round(100 * load()));
+        if (nowNs - stallWindowStartNs >= STALL_WINDOW_NS) {
+            stallWindowStartNs = nowNs;
+            previousStallNs = stallNs;
+            stallNs = 0;
+        }
+        measure();
+    }
+}

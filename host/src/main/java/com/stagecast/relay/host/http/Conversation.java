@@ -1,0 +1,207 @@
+package com.stagecast.relay.host.http;
+
+import com.stagecast.relay.protocol.env.Counters;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection's requests, answered in their order. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close reaches exceptionCaught
+final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
+    private static final int MAX_UNANSWERED = 16;
+
+    /** For a whole request to arrive, and again for its answer to leave; so a trickle of bytes holds nothing open. */
+    private static final int PATIENCE_S = 60;
+
+    private final Routes routes;
+    private final Counters counters;
+    private CompletionStage<?> lastAnswer = CompletableFuture.completedFuture(null);
+    private @Nullable Future<?> deadline;
+    private int unanswered;
+
+    Conversation(Routes routes, Counters counters) {
+        this.routes = routes;
+        this.counters = counters;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        extendDeadline(context);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        cancelDeadline();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        drop(context, "http_broken_connection");
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+        extendDeadline(context);
+        if (unanswered >= MAX_UNANSWERED) {
+            drop(context, "http_too_many_pipelined");
+        } else if (message.decoderResult().isFailure()) {
+            Response refusal = routes.error(400, "the request is not HTTP/1.1, or its headers are too long");
+            answer(context, refusal.withHeader("Connection", "close").now());
+        } else {
+            route(context, message);
+        }
+    }
+
+    private void route(ChannelHandlerContext context, FullHttpRequest message) {
+        QueryStringDecoder uri = new QueryStringDecoder(message.uri());
+        List<Routes.Match> matches;
+        Map<String, List<String>> query;
+        try {
+            matches = routes.match(uri.rawPath());
+            query = uri.parameters();
+        } catch (IllegalArgumentException e) {
+            answer(
+                    context,
+                    routes.error(400, "the URL is not percent-encoded UTF-8").now());
+            return;
+        }
+        String method = message.method().name();
+        Routes.Match match = matches.stream()
+                .filter(each -> each.method().equals(method))
+                .findFirst()
+                .orElse(null);
+        if (match == null) {
+            answer(context, noRoute(matches).now());
+            return;
+        }
+        Request request = new Request(
+                method,
+                uri.rawPath(),
+                match.params(),
+                query,
+                message.headers(),
+                ByteBufUtil.getBytes(message.content()),
+                (InetSocketAddress) context.channel().remoteAddress());
+        switch (match.target()) {
+            case Routes.Plain plain ->
+                answer(context, CompletableFuture.completedFuture(request).thenCompose(plain.handler()::handle));
+            case Routes.Upgrade upgrade -> {
+                if (message.headers().containsValue("Upgrade", "websocket", true)) {
+                    upgrade(context, message, upgrade.opener().apply(request));
+                } else {
+                    answer(
+                            context,
+                            routes.error(426, "this path serves WebSockets").now());
+                }
+            }
+        }
+    }
+
+    private Response noRoute(List<Routes.Match> otherMethods) {
+        String allowed = otherMethods.stream().map(Routes.Match::method).collect(Collectors.joining(", "));
+        return allowed.isEmpty()
+                ? routes.error(404, "there is no such path")
+                : routes.error(405, "this path takes " + allowed).withHeader("Allow", allowed);
+    }
+
+    private void answer(ChannelHandlerContext context, CompletionStage<Response> pending) {
+        unanswered++;
+        CompletionStage<FullHttpResponse> encoded = pending.thenApply(Conversation::encode)
+                .exceptionally(bug -> {
+                    LOG.error("an HTTP handler failed", bug);
+                    return encode(routes.error(500, "the server failed; its log says why"));
+                });
+        lastAnswer = lastAnswer.thenAcceptBothAsync(
+                encoded, (previous, response) -> write(context, response), context.executor());
+    }
+
+    private void write(ChannelHandlerContext context, FullHttpResponse response) {
+        counters.get("http_responses_total:" + response.status().code()).increment();
+        context.writeAndFlush(response)
+                .addListener(written -> unanswered--)
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    private static FullHttpResponse encode(Response response) {
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                Unpooled.wrappedBuffer(response.body()));
+        message.headers().set("X-Content-Type-Options", "nosniff");
+        response.headers().forEach(message.headers()::set);
+        HttpUtil.setContentLength(message, response.body().length);
+        return message;
+    }
+
+    private void upgrade(ChannelHandlerContext context, FullHttpRequest message, ChannelHandler application) {
+        WebSocketServerProtocolConfig config = WebSocketServerProtocolConfig.newBuilder()
+                .websocketPath("/")
+                .checkStartsWith(true)
+                .maxFramePayloadLength(HttpServer.MAX_BODY_BYTES)
+                .build();
+        ChannelPipeline pipeline = context.pipeline();
+        pipeline.remove(HttpServerKeepAliveHandler.class);
+        pipeline.addLast(
+                new WebSocketServerProtocolHandler(config),
+                new WebSocketFrameAggregator(HttpServer.MAX_BODY_BYTES),
+                new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void userEventTriggered(ChannelHandlerContext last, Object event) {
+                        if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete) {
+                            pipeline.remove(Conversation.this);
+                            pipeline.replace(this, null, application);
+                        }
+                    }
+
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext last, Throwable cause) {
+                        drop(last, "http_bad_upgrade");
+                    }
+                });
+        context.fireChannelRead(message.retain());
+    }
+
+    private void extendDeadline(ChannelHandlerContext context) {
+        cancelDeadline();
+        deadline = context.executor().schedule(() -> context.close(), PATIENCE_S, TimeUnit.SECONDS);
+    }
+
+    private void cancelDeadline() {
+        if (deadline != null) {
+            deadline.cancel(false);
+        }
+    }
+
+    private void drop(ChannelHandlerContext context, String reason) {
+        counters.dropped(reason).increment();
+        context.close();
+    }
+}

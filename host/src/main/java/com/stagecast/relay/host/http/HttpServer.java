@@ -1,0 +1,107 @@
+package com.stagecast.relay.host.http;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/1.1 on one thread, with a limit on everything that a client controls. */
+public final class HttpServer implements AutoCloseable {
+    public static final int MAX_BODY_BYTES = 64 * 1024;
+    public static final int MAX_HEADER_BYTES = 16 * 1024;
+    public static final int MAX_LINE_BYTES = 8 * 1024;
+    public static final int MAX_CONNECTIONS = 10_000;
+
+    private final EventLoopGroup thread;
+    private final Channel listener;
+
+    private HttpServer(EventLoopGroup thread, Channel listener) {
+        this.thread = thread;
+        this.listener = listener;
+    }
+
+    /** Serves plain HTTP if {@code tls} is null. The counters that it writes all have "http" in their names. */
+    public static HttpServer start(InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
+            throws IOException {
+        EventLoopGroup thread =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(thread)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new Connections(tls, routes, counters))
+                .bind(local)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            stop(thread);
+            throw new IOException(
+                    "cannot bind TCP " + local + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        return new HttpServer(thread, bound.channel());
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    @Override
+    public void close() {
+        stop(thread);
+    }
+
+    private static void stop(EventLoopGroup thread) {
+        thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
+    private static final class Connections extends ChannelInitializer<SocketChannel> {
+        private final @Nullable TlsFiles tls;
+        private final Routes routes;
+        private final Counters counters;
+
+        Connections(@Nullable TlsFiles tls, Routes routes, Counters counters) {
+            this.tls = tls;
+            this.routes = routes;
+            this.counters = counters;
+        }
+
+        @Override
+        protected void initChannel(SocketChannel channel) {
+            Counter open = counters.get("http_connections");
+            if (open.value() >= MAX_CONNECTIONS) {
+                counters.dropped("http_too_many_connections").increment();
+                channel.close();
+                return;
+            }
+            open.increment();
+            channel.closeFuture().addListener(closed -> open.add(-1));
+            if (tls != null) {
+                channel.pipeline().addLast(tls.context().newHandler(channel.alloc()));
+            }
+            HttpDecoderConfig limits = new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_LINE_BYTES)
+                    .setMaxHeaderSize(MAX_HEADER_BYTES);
+            channel.pipeline()
+                    .addLast(
+                            new HttpServerCodec(limits),
+                            new HttpServerKeepAliveHandler(),
+                            new HttpObjectAggregator(MAX_BODY_BYTES),
+                            new Conversation(routes, counters));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package com.stagecast.relay.host.linux;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Datagram;
+import java.nio.ByteBuffer;
+
+/**
+ * A batch of datagrams for {@code sendmmsg} or {@code recvmmsg}; each instance serves one direction and one thread.
+ * The headers come first, and then for each datagram:
+ *
+ * <pre>| iovec 16 | peer's sockaddr 32 | IP_PKTINFO message 32 | payload |</pre>
+ */
+public final class Messages {
+    public static final int CAPACITY = 64;
+
+    /** One more than any datagram may have, so that a longer one shows. */
+    private static final int PAYLOAD_BYTES = Datagram.MAX_BYTES + 1;
+
+    private static final int HEADER_BYTES = 64;
+    private static final int MSG_NAMELEN = 8;
+    private static final int MSG_IOV = 16;
+    private static final int MSG_IOVLEN = 24;
+    private static final int MSG_CONTROL = 32;
+    private static final int MSG_CONTROLLEN = 40;
+    private static final int MSG_LEN = 56;
+
+    private static final int IOV_LEN = 8;
+    private static final int PEER = 16;
+    private static final int CONTROL = 48;
+    private static final int CONTROL_BYTES = 32;
+    private static final int PKTINFO_BYTES = 28;
+    private static final int PKTINFO_LOCAL = CONTROL + 20;
+    private static final int PKTINFO_DESTINATION = CONTROL + 24;
+    private static final int PAYLOAD = 80;
+    private static final int SLOT_BYTES = 1344;
+    private static final int IP_PKTINFO = 8;
+
+    private final Memory memory = Memory.allocate(CAPACITY * (HEADER_BYTES + SLOT_BYTES));
+    private final ByteBuffer bytes = memory.bytes();
+    private int count;
+
+    public Messages() {
+        for (int i = 0; i < CAPACITY; i++) {
+            int header = i * HEADER_BYTES;
+            long slot = memory.address() + slot(i);
+            bytes.putLong(header, slot + PEER).putLong(header + MSG_IOV, slot).putLong(header + MSG_IOVLEN, 1);
+            bytes.putLong(header + MSG_CONTROL, slot + CONTROL);
+            bytes.putLong(slot(i), slot + PAYLOAD).putLong(slot(i) + IOV_LEN, PAYLOAD_BYTES);
+            bytes.putLong(slot(i) + CONTROL, PKTINFO_BYTES).putInt(slot(i) + CONTROL + 12, IP_PKTINFO);
+            makeRoomToReceive(i);
+        }
+    }
+
+    /** Makes an IPv4 socket tell to which of the host's addresses each datagram came. */
+    public static void reportLocalIps(Socket socket) {
+        socket.set(0, IP_PKTINFO, 1);
+    }
+
+    /** Takes what has arrived, without waiting, and returns how many. */
+    public int receive(Socket socket) {
+        for (int i = 0; i < count; i++) {
+            makeRoomToReceive(i);
+        }
+        long result = Syscall.RECVMMSG.call(socket.fd(), memory.address(), CAPACITY, Syscall.MSG_DONTWAIT, 0, 0);
+        count = (int) Math.max(0, result);
+        return count;
+    }
+
+    /** Copies a received datagram and returns its length, or -1 if it is longer than the protocol allows. */
+    public int read(int index, byte[] into) {
+        int length = bytes.getInt(index * HEADER_BYTES + MSG_LEN);
+        if (length > Datagram.MAX_BYTES) {
+            return -1;
+        }
+        bytes.get(slot(index) + PAYLOAD, into, 0, length);
+        return length;
+    }
+
+    public Address peer(int index) {
+        return SockAddr.read(bytes, slot(index) + PEER);
+    }
+
+    /** Needs {@link #reportLocalIps}. */
+    public int localIp(int index) {
+        return Integer.reverseBytes(bytes.getInt(slot(index) + PKTINFO_DESTINATION));
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** Adds a datagram to send. The batch must not be full, and an IPv4 socket needs an IPv4 peer. */
+    public void add(Address to, boolean ipv4Socket, byte[] datagram, int offset, int length) {
+        int header = count * HEADER_BYTES;
+        int slot = slot(count++);
+        bytes.putInt(header + MSG_NAMELEN, SockAddr.write(bytes, slot + PEER, to, ipv4Socket));
+        bytes.putLong(header + MSG_CONTROLLEN, 0);
+        bytes.putLong(slot + IOV_LEN, length).put(slot + PAYLOAD, datagram, offset, length);
+    }
+
+    /** Chooses from which of the host's IPv4 addresses the datagram that was added last goes. */
+    public void sendLastFrom(int localIp) {
+        bytes.putLong((count - 1) * HEADER_BYTES + MSG_CONTROLLEN, CONTROL_BYTES);
+        bytes.putInt(slot(count - 1) + PKTINFO_LOCAL, Integer.reverseBytes(localIp));
+    }
+
+    /** Empties the batch without waiting, and returns how many the kernel refused. A refusal holds up no other. */
+    public int send(Socket socket) {
+        int refused = 0;
+        int next = 0;
+        while (next < count) {
+            long first = memory.address() + (long) next * HEADER_BYTES;
+            long sent = Syscall.SENDMMSG.call(socket.fd(), first, count - next, Syscall.MSG_DONTWAIT, 0, 0);
+            if (sent > 0) {
+                next += (int) sent;
+            } else {
+                next++;
+                refused++;
+            }
+        }
+        count = 0;
+        return refused;
+    }
+
+    private void makeRoomToReceive(int index) {
+        bytes.putInt(index * HEADER_BYTES + MSG_NAMELEN, SockAddr.MAX_BYTES);
+        bytes.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, CONTROL_BYTES);
+    }
+
+    private static int slot(int index) {
+        return CAPACITY * HEADER_BYTES + index * SLOT_BYTES;
+    }
+}

@@ -1,0 +1,19 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.protocol.env.Address;
+
+/** Where one thread's datagrams leave. Those for one address keep their order; those that cannot go are counted. */
+public interface Outlet extends AutoCloseable {
+    /** Copies the datagram, and may hold it until {@link #flush}. */
+    void send(Address to, byte[] datagram, int offset, int length);
+
+    void flush();
+
+    /** How busy the busiest of its own threads is, from 0 to 1. */
+    default double load() {
+        return 0;
+    }
+
+    @Override
+    void close();
+}

@@ -1,0 +1,14 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Counters;
+import java.io.IOException;
+
+/** A way to send from a socket's address. */
+public interface Sending {
+    /** Ordinary UDP, on the caller's thread. */
+    Sending UDP = UdpOutlet::new;
+
+    /** The counters belong to the thread that will use the outlet. */
+    Outlet open(Socket socket, Counters counters) throws IOException;
+}

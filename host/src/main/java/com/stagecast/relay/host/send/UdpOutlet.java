@@ -1,0 +1,48 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+
+/** Sends through an ordinary socket, a batch to each system call. */
+final class UdpOutlet implements Outlet {
+    private final Messages batch = new Messages();
+    private final Socket socket;
+    private final Counter sent;
+    private final Counter refused;
+    private final Counter wrongFamily;
+
+    UdpOutlet(Socket socket, Counters counters) {
+        this.socket = socket;
+        sent = counters.get("udp_sent_total");
+        refused = counters.dropped("send_refused");
+        wrongFamily = counters.dropped("ipv6_from_ipv4_socket");
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int offset, int length) {
+        if (socket.isIpv4() && !to.isIpv4()) {
+            wrongFamily.increment();
+            return;
+        }
+        batch.add(to, socket.isIpv4(), datagram, offset, length);
+        if (batch.count() == Messages.CAPACITY) {
+            flush();
+        }
+    }
+
+    @Override
+    public void flush() {
+        int offered = batch.count();
+        int failed = batch.send(socket);
+        sent.add(offered - failed);
+        refused.add(failed);
+    }
+
+    @Override
+    public void close() {
+        flush();
+    }
+}

@@ -1,0 +1,232 @@
+package com.stagecast.relay.host.swarm;
+
+import com.stagecast.relay.host.Loop;
+import com.stagecast.relay.host.linux.Epoll;
+import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs many thousands of simulated clients on one thread, each at a UDP address of its own. Everything but {@link
+ * #post}, {@link #ask}, {@link #close} and the measurements is for that thread.
+ */
+public final class Swarm extends Loop {
+    /** 127.1.0.1 upwards. Each swarm has its own port, so different swarms may use the same addresses. */
+    private static final int FIRST_LOOPBACK_IP = 0x7f010001;
+
+    private static final int LOOPBACK_IPS = 0xfe0000;
+    private static final int SHARED_BUFFER_BYTES = 64 << 20;
+    private static final int MAX_BATCHES_PER_SOCKET = 16;
+
+    /**
+     * After a turn that received something, the thread naps instead of waiting on its sockets. Datagrams then come in
+     * batches, and a sender on the same host does not pay to wake it for each.
+     */
+    private static final long NAP_NS = 250_000;
+
+    /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
+    record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
+
+    private final RandomGenerator random = new SplittableRandom();
+    private final Messages inbox = new Messages();
+    private final Messages outbox = new Messages();
+    private final byte[] datagram = new byte[Datagram.MAX_BYTES];
+    private final Reader reader = new Reader(datagram);
+    private final Int2ObjectMap<Port> portsByFd = new Int2ObjectOpenHashMap<>();
+    private final TimerWheel timers = new TimerWheel(nowNs());
+    private final AtomicLong worstLagNs = new AtomicLong();
+    private final Counter received = counters().get("udp_received_total");
+    private final Counter refused = counters().dropped("send_refused");
+    private final Counter unclaimed = counters().dropped("no_such_client");
+    private final Counter kernelDrops = counters().dropped("kernel_receive_buffer");
+    private final Epoll epoll;
+    private final Address local;
+    private final boolean shared;
+    private final Port first;
+    private final int firstPortNumber;
+    private int addressesUsed;
+    private long drainedNs = nowNs();
+
+    private Swarm(String name, Epoll epoll, Address local, boolean shared) throws IOException {
+        super(name, epoll.fd());
+        this.epoll = epoll;
+        this.local = local.withPort(0);
+        this.shared = shared;
+        first = openPort();
+        firstPortNumber = first.socket().localAddress().port();
+        if (shared) {
+            first.socket().requestBuffers(SHARED_BUFFER_BYTES);
+            Messages.reportLocalIps(first.socket());
+        }
+        startThread();
+    }
+
+    /** For servers on this host: each client has its own address in 127.0.0.0/8, and all share one socket. */
+    public static Swarm onLoopback(String name) throws IOException {
+        return new Swarm(name, new Epoll(), Address.ipv4(0, 0), true);
+    }
+
+    /** For servers anywhere: each client has its own socket on this address, so the limit on open files applies. */
+    public static Swarm onPorts(String name, Address ip) throws IOException {
+        return new Swarm(name, new Epoll(), ip, false);
+    }
+
+    /** A new client, with a fresh address and no machine yet. */
+    public SwarmClient open() {
+        return new SwarmClient(this);
+    }
+
+    /** For any thread: the longest that a datagram or a timer can have waited for this swarm since the last call. */
+    public long takeWorstLagNs() {
+        return worstLagNs.getAndSet(0);
+    }
+
+    /** For any thread: datagrams that were lost because this swarm read its shared socket too slowly. */
+    public long kernelDrops() {
+        return kernelDrops.value();
+    }
+
+    RandomGenerator random() {
+        return random;
+    }
+
+    TimerWheel timers() {
+        return timers;
+    }
+
+    /** Gives the client an address that no other has. */
+    Place place(SwarmClient client) {
+        if (shared) {
+            int ip = FIRST_LOOPBACK_IP + addressesUsed++ % LOOPBACK_IPS;
+            first.clients().put(ip, client);
+            return new Place(first, ip, Address.ipv4(ip, firstPortNumber));
+        }
+        try {
+            Port port = openPort();
+            port.clients().put(0, client);
+            return new Place(port, 0, port.socket().localAddress());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    record Place(Port port, int ip, Address address) {}
+
+    void vacate(Place place) {
+        place.port().clients().remove(place.ip());
+        if (!shared) {
+            portsByFd.remove(place.port().socket().fd());
+            place.port().socket().close();
+        }
+    }
+
+    void send(Place from, Address to, byte[] bytes, int length) {
+        Socket socket = from.port().socket();
+        if (length > Datagram.MAX_BYTES || (socket.isIpv4() && !to.isIpv4())) {
+            refused.increment();
+            return;
+        }
+        outbox.add(to, socket.isIpv4(), bytes, 0, length);
+        if (shared) {
+            outbox.sendLastFrom(from.ip());
+        }
+        if (!shared || outbox.count() == Messages.CAPACITY) {
+            refused.add(outbox.send(socket));
+        }
+    }
+
+    @Override
+    protected long turn() {
+        long startNs = nowNs();
+        long receivedBefore = received.value();
+        boolean drained = shared ? receive(first) : receiveFromAll();
+        runPosted();
+        // Silence must not be judged while its end may be waiting in the socket.
+        if (drained || startNs - drainedNs > Timing.MAX_AGE_NS) {
+            timers.expire(nowNs(), this::tickClient);
+        }
+        refused.add(outbox.send(first.socket()));
+        long endNs = nowNs();
+        worstLagNs.accumulateAndGet(endNs - drainedNs, Math::max);
+        if (!drained) {
+            return endNs;
+        }
+        if (received.value() > receivedBefore) {
+            LockSupport.parkNanos(NAP_NS);
+        }
+        drainedNs = endNs;
+        return timers.nextDueNs();
+    }
+
+    private boolean receiveFromAll() {
+        int ready = epoll.poll();
+        for (int i = 0; i < ready; i++) {
+            Port port = portsByFd.get(epoll.readyFd(i));
+            if (port != null) {
+                receive(port);
+            }
+        }
+        return ready < Epoll.CAPACITY;
+    }
+
+    /** Returns whether the socket is empty. */
+    private boolean receive(Port port) {
+        for (int batch = 0; batch < MAX_BATCHES_PER_SOCKET; batch++) {
+            int count = inbox.receive(port.socket());
+            received.add(count);
+            for (int i = 0; i < count; i++) {
+                SwarmClient client = port.clients().get(shared ? inbox.localIp(i) : 0);
+                Machine machine = client == null ? null : client.machine();
+                int length = inbox.read(i, datagram);
+                if (client == null || machine == null || length < 0) {
+                    unclaimed.increment();
+                } else {
+                    deliver(machine, inbox.peer(i), reader.wrap(datagram, length));
+                    tickClient(client);
+                }
+            }
+            if (count < Messages.CAPACITY || (!shared && port.clients().isEmpty())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void tickClient(SwarmClient client) {
+        Machine machine = client.machine();
+        if (machine != null) {
+            timers.schedule(client, tick(machine));
+        }
+    }
+
+    private Port openPort() throws IOException {
+        Port port = new Port(Socket.udp(local), new Int2ObjectOpenHashMap<>(1));
+        epoll.add(port.socket());
+        portsByFd.put(port.socket().fd(), port);
+        return port;
+    }
+
+    @Override
+    protected void measure() {
+        kernelDrops.set(first.socket().kernelDrops());
+    }
+
+    @Override
+    protected void release() {
+        portsByFd.values().forEach(port -> port.socket().close());
+        epoll.close();
+    }
+}

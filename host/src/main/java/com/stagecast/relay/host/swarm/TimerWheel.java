@@ -1,0 +1,57 @@
+package com.stagecast.relay.host.swarm;
+
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The clients' timers, to the millisecond. A listener puts its timer off with every datagram, so that costs nothing
+ * here: the earlier entry stays, and the machine is ticked early and asked again.
+ */
+final class TimerWheel {
+    private static final int SLOTS = 1024;
+
+    private final List<List<SwarmClient>> slots =
+            Stream.<List<SwarmClient>>generate(ArrayList::new).limit(SLOTS).toList();
+    private long expiredMs;
+
+    TimerWheel(long nowNs) {
+        expiredMs = nowNs / Timing.MS;
+    }
+
+    void schedule(SwarmClient client, long dueNs) {
+        long dueMs = Math.clamp(Math.ceilDiv(dueNs, Timing.MS), expiredMs + 1, expiredMs + SLOTS - 1);
+        if (dueMs < client.dueMs) {
+            client.dueMs = dueMs;
+            slot(dueMs).add(client);
+        }
+    }
+
+    void expire(long nowNs, Consumer<SwarmClient> tick) {
+        while (expiredMs < nowNs / Timing.MS) {
+            List<SwarmClient> slot = slot(++expiredMs);
+            for (SwarmClient client : slot) {
+                if (client.dueMs == expiredMs) {
+                    client.dueMs = Long.MAX_VALUE;
+                    tick.accept(client);
+                }
+            }
+            slot.clear();
+        }
+    }
+
+    /** When to expire next, which is at most a few milliseconds ahead so that an idle swarm notices its own pauses. */
+    long nextDueNs() {
+        long ms = expiredMs + 1;
+        while (ms < expiredMs + 5 && slot(ms).isEmpty()) {
+            ms++;
+        }
+        return ms * Timing.MS;
+    }
+
+    private List<SwarmClient> slot(long ms) {
+        return slots.get((int) (ms % SLOTS));
+    }
+}
