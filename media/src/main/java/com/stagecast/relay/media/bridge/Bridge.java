@@ -1,0 +1,121 @@
+package com.stagecast.relay.media.bridge;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.media.stream.Subscriber;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cell's door for one lane. It pulls one copy of each room that the cell's voice servers want from that room's broker,
+ * and votes on the brokers' leases. It stores nothing, so a restarted bridge refills itself from its subscribers.
+ */
+public final class Bridge implements Machine {
+    private static final long BROKER_DEAD_AFTER_NS = 450 * Timing.MS;
+
+    /** Between regions, each direction is assumed to take at least a third of the best round trip, up to this. */
+    private static final long MAX_ASSUMED_ONE_WAY_NS = 50 * Timing.MS;
+
+    private final Env env;
+    private final Node self;
+    private final Mesh mesh;
+    private final Subscriber brokers;
+    private final Publisher voiceServers;
+    private final Voter voter;
+    private final Long2ObjectMap<Newest> newestByRoom = new Long2ObjectOpenHashMap<>();
+
+    /** The highest epochs that a room's frames have shown. Anything lower has been fenced. */
+    private static final class Newest {
+        long grant;
+        long brokerEpoch;
+    }
+
+    public Bridge(NodeContext context) {
+        env = context.env();
+        self = context.self();
+        mesh = new Mesh(context, Role.BRIDGE);
+        brokers = new Subscriber(env, mesh, Role.BROKER, self.lane(), this::brokerOf, this::onFrame);
+        voiceServers = new Publisher(env, mesh.catalog(), CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
+        voter = new Voter(env, mesh, self.name());
+        mesh.on(Topic.FENCE, voter::onMessage);
+        mesh.on(Topic.STREAM, (from, message) -> {
+            if (from.role() == Role.BROKER) {
+                creditDistance(from);
+                brokers.onMessage(from, message);
+            } else {
+                voiceServers.onMessage(from, message);
+            }
+        });
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        mesh.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        return Math.min(Math.min(voiceServers.onTick(), brokers.onTick()), Math.min(voter.onTick(), mesh.onTick()));
+    }
+
+    private void onFrame(long room, Frame frame) {
+        Newest newest = newestByRoom.get(room);
+        if (newest == null || frame.grant() < newest.grant || frame.brokerEpoch() < newest.brokerEpoch) {
+            env.counters().dropped("fenced").increment();
+            return;
+        }
+        newest.grant = frame.grant();
+        newest.brokerEpoch = frame.brokerEpoch();
+        voiceServers.publish(room, frame);
+    }
+
+    private void onDemand(long room, boolean wanted) {
+        if (wanted) {
+            newestByRoom.put(room, new Newest());
+            brokers.want(room);
+        } else {
+            newestByRoom.remove(room);
+            brokers.drop(room);
+        }
+    }
+
+    private @Nullable Link brokerOf(Room room) {
+        Slot slot = mesh.catalog().slot(room.slot(self.lane()));
+        return slot == null ? null : mesh.link(slot.broker(), Role.BROKER);
+    }
+
+    private IntCollection liveSlots() {
+        IntCollection live = new IntArrayList();
+        for (Slot slot : mesh.catalog().slots()) {
+            if (brokers.isAlive(mesh.link(slot.broker(), Role.BROKER), slot.id(), BROKER_DEAD_AFTER_NS)) {
+                live.add(slot.id());
+            }
+        }
+        return live;
+    }
+
+    /** With no assumption a hop is charged its whole round trip, which would expire healthy audio from far away. */
+    private void creditDistance(Link broker) {
+        Node node = mesh.catalog().node(broker.node());
+        if (node != null && !node.region().equals(self.region())) {
+            broker.clock().assumeOneWayNs(Math.min(broker.clock().bestRttNs() / 3, MAX_ASSUMED_ONE_WAY_NS));
+        }
+    }
+}

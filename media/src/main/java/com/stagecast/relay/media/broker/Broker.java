@@ -1,0 +1,115 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+
+/**
+ * Takes speakers' frames and sends one copy to each cell that wants them. This is where the floor is enforced: a frame
+ * is admitted only from the speaker that the catalog names, only while this broker holds the room's slot, and only
+ * under a {@link Lease}, which bounds how stale that catalog can be.
+ */
+public final class Broker implements Machine {
+    private static final long LONGEST_QUIET_NS = 100 * Timing.MS;
+
+    private final Env env;
+    private final Node self;
+    private final Mesh mesh;
+    private final Lease lease;
+    private final Witness witness;
+    private final Publisher bridges;
+    private final Speakers speakers;
+    private final Counter admitted;
+
+    public Broker(NodeContext context) {
+        env = context.env();
+        self = context.self();
+        mesh = new Mesh(context, Role.BROKER);
+        lease = new Lease(env, mesh, self.lane());
+        witness = new Witness(env, mesh.catalog());
+        bridges = new Publisher(env, mesh.catalog(), LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
+        speakers = new Speakers(context, mesh, this::admit);
+        admitted = env.counters().get("frames_admitted_total");
+        mesh.serve(speakers);
+        mesh.on(Topic.STREAM, bridges::onMessage);
+        mesh.on(Topic.FENCE, this::onFence);
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        mesh.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        witness.onTick();
+        return Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
+    }
+
+    private boolean admit(long roomId, String speaker, Frame frame) {
+        long now = env.nowNs();
+        Room room = mesh.catalog().room(roomId);
+        if (room == null || !room.floor().isHeldBy(speaker) || room.floor().grant() != frame.grant()) {
+            return refuse("fenced");
+        }
+        Slot slot = mesh.catalog().slot(room.slot(self.lane()));
+        if (slot == null || !holds(slot)) {
+            return refuse("not_our_slot");
+        }
+        if (!lease.isHeld(now)) {
+            return refuse("no_lease");
+        }
+        if (frame.isTooOld(now)) {
+            return refuse("too_old");
+        }
+        witness.onAdmitted(roomId, frame.captureNs());
+        admitted.increment();
+        bridges.publish(roomId, frame.via(self.lane(), slot.epoch()));
+        return true;
+    }
+
+    private boolean refuse(String reason) {
+        env.counters().dropped(reason).increment();
+        return false;
+    }
+
+    private boolean holds(Slot slot) {
+        return slot.broker().equals(self.name()) && slot.deposed().isEmpty();
+    }
+
+    private IntCollection liveSlots() {
+        IntCollection live = new IntArrayList();
+        if (lease.isHeld(env.nowNs())) {
+            mesh.catalog().slots().stream().filter(this::holds).forEach(slot -> live.add(slot.id()));
+        }
+        return live;
+    }
+
+    private void onFence(Link from, Reader in) {
+        switch (FenceMessage.read(in)) {
+            case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
+            case FenceMessage.Query query when from.role() == Role.REGISTRY -> {
+                mesh.feed().onClaim(from, query.version());
+                witness.onQuery(from, query);
+            }
+            default -> throw new MalformedException("not a message for a broker");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * A broker's permission to forward. It comes from the registry or from a majority of the lane's voting bridges, runs
+ * from the moment of asking, and starts only once this broker's catalog has every fence that its grantors knew of.
+ */
+final class Lease {
+    /** Five tries in a lease's length, so that it takes a cut and not a few lost datagrams to end it. */
+    private static final long ASK_INTERVAL_NS = Timing.BROKER_LEASE_NS / 5;
+
+    private static final int MAX_WAITING_GRANTS = 8;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Lane lane;
+    private final Grantor registry = new Grantor();
+    private final Map<String, Grantor> bridges = new HashMap<>();
+    private final Writer out = new Writer();
+    private long untilNs;
+    private long askAtNs;
+    private long reckonedVersion;
+
+    /** One grantor's latest grant in force, and those that wait for the catalog. A nonce is the time of asking. */
+    private static final class Grantor {
+        final Queue<FenceMessage.LeaseGrant> waiting = new ArrayDeque<>();
+        long untilNs;
+
+        long untilNs(long version) {
+            while (!waiting.isEmpty() && waiting.element().version() <= version) {
+                untilNs = Math.max(untilNs, waiting.remove().nonce() + Timing.BROKER_LEASE_NS);
+            }
+            return untilNs;
+        }
+    }
+
+    Lease(Env env, Mesh mesh, Lane lane) {
+        this.env = env;
+        this.mesh = mesh;
+        this.lane = lane;
+    }
+
+    boolean isHeld(long nowNs) {
+        return nowNs < untilNs;
+    }
+
+    void onGrant(Link from, FenceMessage.LeaseGrant grant) {
+        if (grant.nonce() > env.nowNs() || from.role() == Role.BROKER) {
+            env.counters().dropped("bad_lease").increment();
+            return;
+        }
+        Grantor grantor =
+                from.role() == Role.REGISTRY ? registry : bridges.computeIfAbsent(from.node(), _ -> new Grantor());
+        if (grantor.waiting.size() == MAX_WAITING_GRANTS) {
+            grantor.waiting.remove();
+        }
+        grantor.waiting.add(grant);
+        mesh.feed().onClaim(from, grant.version());
+        reckon();
+    }
+
+    long onTick() {
+        long now = env.nowNs();
+        if (reckonedVersion != mesh.catalog().version()) {
+            reckon();
+        }
+        if (now >= askAtNs) {
+            askAtNs = now + ASK_INTERVAL_NS;
+            env.counters().get("leased").set(isHeld(now) ? 1 : 0);
+            new FenceMessage.LeaseRequest(now).write(out);
+            mesh.links(Role.REGISTRY).forEach(link -> link.send(out));
+            mesh.links(Role.BRIDGE).forEach(link -> link.send(out));
+        }
+        return askAtNs;
+    }
+
+    private void reckon() {
+        reckonedVersion = mesh.catalog().version();
+        List<String> voters = mesh.catalog().voters(lane);
+        long[] votes = voters.stream()
+                .mapToLong(voter -> bridges.containsKey(voter) ? bridges.get(voter).untilNs(reckonedVersion) : 0)
+                .sorted()
+                .toArray();
+        long byCells = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];
+        untilNs = Math.max(byCells, registry.untilNs(reckonedVersion));
+    }
+}

@@ -1,0 +1,83 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One participant's voice in one room, across restarts of their application. One source is live at a time, and each
+ * new one numbers its frames from a base above everything before it, so a listener's mark never has to go back.
+ */
+final class Microphone {
+    /** A source that has sent nothing for this long, not even a ping, no longer keeps another out. */
+    private static final long DEAD_AFTER_NS = 300 * Timing.MS;
+
+    /** Clears whatever the last source sent that only the other broker saw. */
+    private static final long BASE_STEP = 1 << 20;
+
+    /**
+     * A broker that has just started knows no earlier base, so bases also follow the wall clock, which outruns any
+     * speaker. A wrong clock can only make this broker's base too low, and then the other broker's is taken.
+     */
+    private static final long BASE_PER_MS = 1024;
+
+    /** Keeps sequences exact in languages whose numbers are doubles. */
+    static final long MAX_SEQUENCE = 1L << 53;
+
+    final long room;
+    final String speaker;
+    final List<Connection> connections = new ArrayList<>();
+    private long source;
+    private long base;
+    private long highest;
+    private long seen; // bit n: sequence (highest - n) has been admitted
+
+    Microphone(long room, String speaker) {
+        this.room = room;
+        this.speaker = speaker;
+    }
+
+    /** Makes the connection's source the live one if it may be, and says whether it is. */
+    boolean claim(Connection connection, long itsBase, long nowNs, long wallMs) {
+        if (!isLive(connection)) {
+            boolean isNewer = itsBase > base || (itsBase == 0 && !connection.hello.yields());
+            if (!isNewer && connections.stream().anyMatch(c -> isLive(c) && nowNs - c.heardNs < DEAD_AFTER_NS)) {
+                return false;
+            }
+            source = connection.hello.source();
+            long used = Math.max(base, highest);
+            base = itsBase > used ? itsBase : Math.max(used + BASE_STEP, wallMs * BASE_PER_MS);
+        }
+        base = Math.max(base, itsBase);
+        return true;
+    }
+
+    boolean isLive(Connection connection) {
+        return base != 0 && connection.hello.source() == source;
+    }
+
+    long base() {
+        return base;
+    }
+
+    long highest() {
+        return highest;
+    }
+
+    /** Speakers repeat frames. Late ones that are new still pass, since the voice servers wait for them. */
+    boolean isNew(Frame frame) {
+        long behind = highest - frame.sequence();
+        return behind < 0 || (behind < Long.SIZE && (seen >>> behind & 1) == 0);
+    }
+
+    void onAdmitted(Frame frame) {
+        long ahead = frame.sequence() - highest;
+        if (ahead > 0) {
+            seen = (ahead >= Long.SIZE ? 0 : seen << ahead) | 1;
+            highest = frame.sequence();
+        } else {
+            seen |= 1L << -ahead;
+        }
+    }
+}

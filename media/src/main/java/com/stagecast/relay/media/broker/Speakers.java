@@ -1,0 +1,263 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Eviction;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.Guests;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's speakers, with or without the floor: their sessions, their clocks, and the repair of their uplinks. */
+final class Speakers implements Guests {
+    private static final int MAX_CONNECTIONS = 100_000;
+    private static final int MAX_CONNECTIONS_EACH = 8;
+    private static final int MAX_CHECKING = 256;
+    private static final long BUSY_FOR_NS = 250 * Timing.MS;
+    private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
+    private static final long SWEEP_INTERVAL_NS = Timing.SECOND;
+
+    /** More frames than this in a row are not a hole to repair: most would be too old. */
+    private static final int LONGEST_HOLE = 64;
+
+    private final NodeContext context;
+    private final Env env;
+    private final Catalog catalog;
+    private final Gate gate;
+    private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private final Writer out = new Writer();
+    private int checking;
+    private long sweepAtNs;
+
+    /** Forwards a frame if its speaker may be heard, and says whether it did. */
+    interface Gate {
+        boolean admit(long room, String speaker, Frame frame);
+    }
+
+    Speakers(NodeContext context, Mesh mesh, Gate gate) {
+        this.context = context;
+        this.env = context.env();
+        this.catalog = mesh.catalog();
+        this.gate = gate;
+        mesh.feed().watch(this::onChange);
+    }
+
+    @Override
+    public long busyForNs(Caller caller, int opening) {
+        return opening + checking < MAX_CHECKING && bySession.size() < MAX_CONNECTIONS ? 0 : BUSY_FOR_NS;
+    }
+
+    @Override
+    public void onHello(Acceptor.Hello opened) {
+        SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
+        long wallMs = env.wallMs();
+        checking++;
+        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), check -> {
+            checking--;
+            switch (check) {
+                case SpeakerCheck.Refused(Reason reason) -> refuse(opened.session(), reason);
+                case SpeakerCheck.Accepted accepted -> connect(opened.session(), hello, accepted);
+            }
+        });
+    }
+
+    @Override
+    public void onHelloAgain(long session) {
+        Connection connection = bySession.get(session);
+        if (connection != null) {
+            inform(connection);
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, int type, long session, Reader datagram) {
+        long now = env.nowNs();
+        Connection connection = bySession.get(session);
+        Reader in = connection == null || type != Datagram.SEALED ? null : connection.session.open(datagram);
+        if (connection == null || in == null) {
+            env.counters().dropped("unknown_session").increment();
+            return;
+        }
+        if (!connection.spend(now)) {
+            env.counters().dropped("speaker_too_fast").increment();
+            return;
+        }
+        connection.heardNs = now;
+        switch (in.choice(SpeakMessage.values())) {
+            case FRAMES -> onFrames(connection, in, now);
+            case CLOCK -> connection.clock.onAnswer(in.u64(), in.varint(), now);
+            case PING -> {
+                long base = SpeakMessage.Ping.read(in).base();
+                connection.session.moveTo(from); // a speaker is sent no audio, and the answer is no longer than this
+                claim(connection, base);
+            }
+            case GOODBYE -> disconnect(connection);
+            default -> throw new MalformedException("not a message from a speaker");
+        }
+    }
+
+    long onTick() {
+        long now = env.nowNs();
+        if (now >= sweepAtNs) {
+            sweepAtNs = now + SWEEP_INTERVAL_NS;
+            bySession.values().stream()
+                    .filter(connection -> now - connection.heardNs > FORGET_AFTER_NS)
+                    .toList()
+                    .forEach(this::disconnect);
+            byRoom.values().removeIf(room -> room.values().removeIf(this::isUnused) && room.isEmpty());
+            env.counters().get("speakers").set(bySession.size());
+        }
+        return sweepAtNs;
+    }
+
+    private void connect(Session session, SpeakMessage.Hello hello, SpeakerCheck.Accepted accepted) {
+        Claims claims = accepted.claims();
+        Room room = catalog.room(claims.room());
+        if (room == null) {
+            refuse(session, catalog.version() == 0 ? Reason.UNAVAILABLE : Reason.NO_SUCH_ROOM);
+            return;
+        }
+        if (isRemoved(room.id(), claims)) {
+            refuse(session, Reason.REMOVED);
+            return;
+        }
+        Microphone microphone = byRoom.computeIfAbsent(room.id(), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(claims.participant(), name -> new Microphone(room.id(), name));
+        if (microphone.connections.size() == MAX_CONNECTIONS_EACH) {
+            disconnect(microphone.connections.getFirst());
+        }
+        Connection connection = new Connection(session, claims, hello, accepted.pass(), microphone);
+        connection.heardNs = env.nowNs();
+        microphone.connections.add(connection);
+        bySession.put(session.id(), connection);
+        claim(connection, hello.base());
+    }
+
+    private void claim(Connection connection, long base) {
+        boolean live = connection.microphone.claim(
+                connection, Math.min(base, Microphone.MAX_SEQUENCE), env.nowNs(), env.wallMs());
+        if (live || connection.hello.yields()) {
+            inform(connection);
+        } else {
+            end(connection, Reason.REPLACED);
+        }
+    }
+
+    private void onFrames(Connection connection, Reader in, long now) {
+        Microphone microphone = connection.microphone;
+        if (!microphone.isLive(connection)) {
+            env.counters().dropped("replaced_source").increment();
+            return;
+        }
+        while (in.remaining() > 0) {
+            Frame frame = Frame.read(in, connection.clock, now);
+            if (frame.sequence() > Microphone.MAX_SEQUENCE) {
+                throw new MalformedException("a sequence is over 2^53");
+            }
+            if (microphone.isNew(frame)
+                    && connection.spend(now)
+                    && gate.admit(microphone.room, microphone.speaker, frame)) {
+                long hole = frame.sequence() - microphone.highest() - 1;
+                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake()) {
+                    SpeakMessage.MISSING.start(out).varint(microphone.highest() + 1);
+                    connection.session.send(env, out.varint(frame.sequence() - 1));
+                }
+                microphone.onAdmitted(frame);
+            }
+        }
+    }
+
+    private void onChange(CatalogFeed.Change change) {
+        Entry entry = change.entry();
+        if (entry instanceof Room room) {
+            inform(room.id());
+        } else if (entry instanceof Eviction eviction) {
+            inform(eviction.room());
+        } else if (entry == null || entry instanceof Slot) {
+            new ArrayList<>(bySession.values()).forEach(this::inform);
+        }
+    }
+
+    private void inform(long room) {
+        for (Microphone microphone : byRoom.getOrDefault(room, Map.of()).values()) {
+            List.copyOf(microphone.connections).forEach(this::inform);
+        }
+    }
+
+    private void inform(Connection connection) {
+        Microphone microphone = connection.microphone;
+        Room room = catalog.room(microphone.room);
+        if (room == null || isRemoved(room.id(), connection.claims)) {
+            end(connection, room == null ? Reason.ROOM_ENDED : Reason.REMOVED);
+            return;
+        }
+        SpeakMessage.Status status = new SpeakMessage.Status(
+                env.nowNs(),
+                catalog.version(),
+                room.floor().isHeldBy(microphone.speaker) ? room.floor().grant() : 0,
+                microphone.isLive(connection) ? microphone.base() : 0,
+                brokerOf(room, Lane.A),
+                brokerOf(room, Lane.B),
+                connection.pass);
+        connection.session.send(env, status.write(out));
+    }
+
+    private @Nullable Address brokerOf(Room room, Lane lane) {
+        Node broker = catalog.broker(room, lane);
+        return broker == null ? null : broker.addressOf(Role.BROKER);
+    }
+
+    private boolean isRemoved(long room, Claims claims) {
+        Eviction eviction = catalog.eviction(room, claims.participant());
+        return eviction != null && claims.issuedAtMs() <= eviction.atMs();
+    }
+
+    /** The holder's sequences are kept however long they stay away, for they return under the same grant. */
+    private boolean isUnused(Microphone microphone) {
+        Room room = catalog.room(microphone.room);
+        return microphone.connections.isEmpty()
+                && (room == null || !room.floor().speaker().equals(microphone.speaker));
+    }
+
+    private void end(Connection connection, Reason reason) {
+        refuse(connection.session, reason);
+        disconnect(connection);
+    }
+
+    private void refuse(Session session, Reason reason) {
+        env.counters().get("speakers_refused_total").increment();
+        session.send(env, SpeakMessage.REFUSED.start(out).choice(reason));
+    }
+
+    private void disconnect(Connection connection) {
+        bySession.remove(connection.session.id());
+        connection.microphone.connections.remove(connection);
+    }
+}

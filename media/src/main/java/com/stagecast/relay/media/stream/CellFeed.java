@@ -1,0 +1,85 @@
+package com.stagecast.relay.media.stream;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+
+/** A voice server's supply of frames: both lanes of each room that it wants, from its cell's bridges. */
+public final class CellFeed {
+    /** The longest that a bridge leaves a subscriber without a datagram: a little over a frame, to save a pulse. */
+    public static final long LONGEST_QUIET_NS = 25 * Timing.MS;
+
+    private static final long DEAD_AFTER_NS = LONGEST_QUIET_NS + 15 * Timing.MS;
+
+    private final Mesh mesh;
+    private final Subscriber laneA;
+    private final Subscriber laneB;
+
+    public CellFeed(Env env, Mesh mesh, FrameSink sink) {
+        this.mesh = mesh;
+        laneA = new Subscriber(env, mesh, Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), sink);
+        laneB = new Subscriber(env, mesh, Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), sink);
+        mesh.on(Topic.STREAM, (from, message) -> {
+            if (from.role() != Role.BRIDGE) {
+                throw new MalformedException("frames come from bridges");
+            }
+            (isIn(from, Lane.A) ? laneA : laneB).onMessage(from, message);
+        });
+    }
+
+    public void want(long room) {
+        laneA.want(room);
+        laneB.want(room);
+    }
+
+    public void drop(long room) {
+        laneA.drop(room);
+        laneB.drop(room);
+    }
+
+    /**
+     * Whether the room's frames would get here if its speaker sent any. False within 40 ms of both bridges going quiet,
+     * and within about 600 ms of both brokers doing so.
+     */
+    public boolean isAlive(long room) {
+        return isAlive(room, Lane.A) || isAlive(room, Lane.B);
+    }
+
+    public boolean isAlive(long room, Lane lane) {
+        Room known = mesh.catalog().room(room);
+        return known != null && (lane == Lane.A ? laneA : laneB).isAlive(known, DEAD_AFTER_NS);
+    }
+
+    public long onTick() {
+        return Math.min(laneA.onTick(), laneB.onTick());
+    }
+
+    /** Rendezvous hashing, so that every server of the cell picks the same bridge and one copy crosses for each lane. */
+    private @Nullable Link bridge(Room room, Lane lane) {
+        Link best = null;
+        long bestRank = Long.MIN_VALUE;
+        for (Link link : mesh.links(Role.BRIDGE)) {
+            long score = HashCommon.murmurHash3(room.id() ^ ((long) link.node().hashCode() << 32)) >>> 1;
+            long rank = link.isUp() ? score : ~score;
+            if (rank >= bestRank && isIn(link, lane)) {
+                best = link;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    private boolean isIn(Link bridge, Lane lane) {
+        Node node = mesh.catalog().node(bridge.node());
+        return node != null && node.lane() == lane;
+    }
+}

@@ -1,0 +1,207 @@
+package com.stagecast.relay.media.stream;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The sending end of a hop between servers. It keeps no roster: a room's frames go to whoever holds a lease on it, and
+ * frames of many rooms share a datagram.
+ */
+public final class Publisher {
+    /** Outlasts three lost renewals. With the bridge's own lease behind it, a dead cell is left alone within 10 s. */
+    static final long LEASE_NS = 4 * Timing.SECOND;
+
+    private static final long SWEEP_INTERVAL_NS = 250 * Timing.MS;
+    private static final long PULSE_INTERVAL_NS = 100 * Timing.MS;
+
+    /** With more rooms than this, frames wait a moment for company. With fewer, there would seldom be any. */
+    private static final int MANY_ROOMS = 32;
+
+    private static final long LINGER_NS = 2 * Timing.MS;
+
+    private final Env env;
+    private final Catalog catalog;
+    private final long longestQuietNs;
+    private final Supplier<IntCollection> liveSlots;
+    private final Demand demand;
+    private final Long2ObjectMap<List<Lease>> leasesByRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
+    private final List<Outlet> unsent = new ArrayList<>();
+    private final Writer out = new Writer();
+    private final Counter framesSent;
+    private final Counter datagramsSent;
+    private long flushAtNs = Long.MAX_VALUE;
+    private long pulseAtNs;
+    private long sweepAtNs;
+
+    /** Told when a room gains its first subscriber and loses its last. */
+    public interface Demand {
+        Demand IGNORED = (_, _) -> {};
+
+        void onDemand(long room, boolean wanted);
+    }
+
+    private static final class Outlet {
+        final Link link;
+        final Writer frames = StreamMessage.FRAMES.start(new Writer());
+        boolean waiting;
+        long renewedNs;
+        long sentNs;
+        long pulsedNs;
+
+        Outlet(Link link) {
+            this.link = link;
+        }
+    }
+
+    private static final class Lease {
+        final Outlet outlet;
+        long untilNs;
+
+        Lease(Outlet outlet) {
+            this.outlet = outlet;
+        }
+    }
+
+    /** No subscriber goes longer than {@code longestQuietNs} without a datagram. */
+    public Publisher(Env env, Catalog catalog, long longestQuietNs, Supplier<IntCollection> liveSlots, Demand demand) {
+        this.env = env;
+        this.catalog = catalog;
+        this.longestQuietNs = longestQuietNs;
+        this.liveSlots = liveSlots;
+        this.demand = demand;
+        framesSent = env.counters().get("frames_sent_total");
+        datagramsSent = env.counters().get("frame_datagrams_total");
+    }
+
+    public void onMessage(Link from, Reader in) {
+        if (in.choice(StreamMessage.values()) != StreamMessage.SUBSCRIBE) {
+            throw new MalformedException("only subscriptions travel upstream");
+        }
+        long now = env.nowNs();
+        Outlet outlet = outlets.computeIfAbsent(from, Outlet::new);
+        outlet.renewedNs = now;
+        pulseAtNs = Math.min(pulseAtNs, pulseDue(outlet));
+        while (in.remaining() > 0) {
+            long room = in.varint();
+            if (catalog.room(room) == null) {
+                env.counters().dropped("unknown_room").increment();
+            } else {
+                lease(room, outlet).untilNs = now + LEASE_NS;
+            }
+        }
+    }
+
+    /** Queues a frame for the room's subscribers. It leaves with the next tick. */
+    public void publish(long room, Frame frame) {
+        List<Lease> leases = leasesByRoom.get(room);
+        if (leases == null) {
+            return;
+        }
+        long now = env.nowNs();
+        frame.write(out.clear().varint(room));
+        for (int i = 0; i < leases.size(); i++) {
+            Outlet outlet = leases.get(i).outlet;
+            if (outlet.frames.length() + out.length() > Datagram.MAX_MESSAGE_BYTES) {
+                flush(outlet, now);
+            }
+            outlet.frames.raw(out.array(), 0, out.length());
+            if (!outlet.waiting) {
+                outlet.waiting = true;
+                unsent.add(outlet);
+            }
+        }
+        framesSent.add(leases.size());
+        flushAtNs = Math.min(flushAtNs, leasesByRoom.size() > MANY_ROOMS ? now + LINGER_NS : now);
+    }
+
+    public long onTick() {
+        long now = env.nowNs();
+        if (now >= sweepAtNs) {
+            sweep(now);
+        }
+        if (now >= flushAtNs) {
+            for (Outlet outlet : unsent) {
+                flush(outlet, now);
+                outlet.waiting = false;
+            }
+            unsent.clear();
+            flushAtNs = Long.MAX_VALUE;
+        }
+        if (now >= pulseAtNs) {
+            pulse(now);
+        }
+        return Math.min(sweepAtNs, Math.min(flushAtNs, pulseAtNs));
+    }
+
+    private Lease lease(long room, Outlet outlet) {
+        List<Lease> leases = leasesByRoom.get(room);
+        if (leases == null) {
+            leases = new ArrayList<>();
+            leasesByRoom.put(room, leases);
+            demand.onDemand(room, true);
+        }
+        for (Lease lease : leases) {
+            if (lease.outlet == outlet) {
+                return lease;
+            }
+        }
+        leases.add(new Lease(outlet));
+        return leases.getLast();
+    }
+
+    private void flush(Outlet outlet, long now) {
+        outlet.link.send(outlet.frames);
+        outlet.frames.truncate(StreamMessage.HEADER_BYTES);
+        outlet.sentNs = now;
+        datagramsSent.increment();
+    }
+
+    private void pulse(long now) {
+        StreamMessage.PULSE.start(out);
+        liveSlots.get().forEach((int slot) -> out.varint(slot));
+        pulseAtNs = Long.MAX_VALUE;
+        for (Outlet outlet : outlets.values()) {
+            if (now >= pulseDue(outlet)) {
+                outlet.link.send(out);
+                outlet.sentNs = now;
+                outlet.pulsedNs = now;
+            }
+            pulseAtNs = Math.min(pulseAtNs, pulseDue(outlet));
+        }
+    }
+
+    private long pulseDue(Outlet outlet) {
+        return Math.min(outlet.sentNs + longestQuietNs, outlet.pulsedNs + PULSE_INTERVAL_NS);
+    }
+
+    private void sweep(long now) {
+        sweepAtNs = now + SWEEP_INTERVAL_NS;
+        leasesByRoom.long2ObjectEntrySet().removeIf(room -> {
+            room.getValue().removeIf(lease -> now >= lease.untilNs);
+            if (room.getValue().isEmpty()) {
+                demand.onDemand(room.getLongKey(), false);
+            }
+            return room.getValue().isEmpty();
+        });
+        outlets.values().removeIf(outlet -> now >= outlet.renewedNs + LEASE_NS);
+        env.counters().get("rooms").set(leasesByRoom.size());
+        env.counters().get("subscribers").set(outlets.size());
+    }
+}

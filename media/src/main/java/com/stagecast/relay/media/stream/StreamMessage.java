@@ -1,0 +1,20 @@
+package com.stagecast.relay.media.stream;
+
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** The messages of {@link Topic#STREAM}. Each is a run of its items, up to the end of the datagram. */
+enum StreamMessage {
+    /** Upstream: room ids, each of which starts or renews a subscription. */
+    SUBSCRIBE,
+    /** Downstream: a room id and a frame, for any mix of rooms. */
+    FRAMES,
+    /** Downstream: the slots whose audio would get through. It also shows that the sender lives. */
+    PULSE;
+
+    static final int HEADER_BYTES = 2;
+
+    Writer start(Writer out) {
+        return out.clear().choice(Topic.STREAM).choice(this);
+    }
+}

@@ -1,0 +1,171 @@
+package com.stagecast.relay.media.stream;
+
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving end of a hop between servers, for one lane. It pulls the rooms that it wants, and keeps renewing. */
+public final class Subscriber {
+    private static final long RENEW_INTERVAL_NS = Publisher.LEASE_NS / 4;
+
+    /** A new subscription is repeated at this pace until the next renewal: its room may be news to the other end. */
+    private static final long REPEAT_INTERVAL_NS = 100 * Timing.MS;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Role upstream;
+    private final Lane lane;
+    private final Router router;
+    private final FrameSink sink;
+    private final LongSet wanted = new LongLinkedOpenHashSet();
+    private final LongSet unasked = new LongLinkedOpenHashSet();
+    private final LongSet unconfirmed = new LongLinkedOpenHashSet();
+    private final Map<Link, IntSet> liveSlots = new HashMap<>();
+    private final Counter framesReceived;
+    private final Counter expired;
+    private long linkStates;
+    private long renewAtNs;
+    private long repeatAtNs;
+
+    /** Picks the neighbour that a room is pulled from. */
+    public interface Router {
+        @Nullable
+        Link sourceOf(Room room);
+    }
+
+    public Subscriber(Env env, Mesh mesh, Role upstream, Lane lane, Router router, FrameSink sink) {
+        this.env = env;
+        this.mesh = mesh;
+        this.upstream = upstream;
+        this.lane = lane;
+        this.router = router;
+        this.sink = sink;
+        String label = lane.name().toLowerCase(Locale.ROOT);
+        framesReceived = env.counters().get("frames_received_total:" + label);
+        expired = env.counters().dropped("too_old_on_lane_" + label);
+        mesh.feed().watch(change -> {
+            if (change.touchesNodes() || change.entry() instanceof Slot) {
+                renewAtNs = 0;
+            }
+        });
+    }
+
+    public void want(long room) {
+        if (wanted.add(room)) {
+            unasked.add(room);
+            unconfirmed.add(room);
+        }
+    }
+
+    /** Lets the room's lease run out. */
+    public void drop(long room) {
+        wanted.remove(room);
+        unasked.remove(room);
+        unconfirmed.remove(room);
+    }
+
+    /** Whether the neighbour has been heard lately, and last said that the slot's audio gets through. */
+    public boolean isAlive(@Nullable Link source, int slot, long withinNs) {
+        IntSet slots = liveSlots.get(source);
+        return source != null && slots != null && source.silentNs() < withinNs && slots.contains(slot);
+    }
+
+    public boolean isAlive(Room room, long withinNs) {
+        return isAlive(router.sourceOf(room), room.slot(lane), withinNs);
+    }
+
+    public void onMessage(Link from, Reader in) {
+        switch (in.choice(StreamMessage.values())) {
+            case FRAMES -> onFrames(from, in);
+            case PULSE -> {
+                IntSet slots = liveSlots.computeIfAbsent(from, _ -> new IntOpenHashSet());
+                slots.clear();
+                while (in.remaining() > 0) {
+                    slots.add(in.count());
+                }
+            }
+            case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
+        }
+    }
+
+    public long onTick() {
+        long now = env.nowNs();
+        if (now >= repeatAtNs) {
+            repeatAtNs = now + REPEAT_INTERVAL_NS;
+            if (linksChanged() || now >= renewAtNs) {
+                renewAtNs = now + RENEW_INTERVAL_NS;
+                liveSlots.keySet().retainAll(mesh.links(upstream));
+                subscribe(wanted);
+                unconfirmed.clear();
+            } else {
+                subscribe(unconfirmed);
+            }
+        }
+        if (!unasked.isEmpty()) {
+            subscribe(unasked);
+            unasked.clear();
+        }
+        return repeatAtNs;
+    }
+
+    private void onFrames(Link from, Reader in) {
+        long now = env.nowNs();
+        while (in.remaining() > 0) {
+            long room = in.varint();
+            Frame frame = Frame.read(in, from.clock(), now);
+            framesReceived.increment();
+            if (frame.isTooOld(now)) {
+                expired.increment();
+            } else if (wanted.contains(room)) {
+                sink.onFrame(room, frame);
+            }
+        }
+    }
+
+    /** A neighbour that has restarted has forgotten us, and one that is down may have a stand-in. */
+    private boolean linksChanged() {
+        long before = linkStates;
+        linkStates = 0;
+        for (Link link : mesh.links(upstream)) {
+            linkStates = 31 * linkStates + 2L * link.sessions() + (link.isUp() ? 1 : 0);
+        }
+        return linkStates != before;
+    }
+
+    private void subscribe(LongCollection rooms) {
+        Map<Link, Writer> requests = new LinkedHashMap<>();
+        rooms.forEach((long id) -> {
+            Room room = mesh.catalog().room(id);
+            Link source = room == null ? null : router.sourceOf(room);
+            if (source != null) {
+                Writer request = requests.computeIfAbsent(source, _ -> StreamMessage.SUBSCRIBE.start(new Writer()));
+                if (request.varint(id).length() > Datagram.MAX_MESSAGE_BYTES - Long.BYTES - 1) {
+                    source.send(request);
+                    requests.remove(source);
+                }
+            }
+        });
+        requests.forEach(Link::send);
+    }
+}

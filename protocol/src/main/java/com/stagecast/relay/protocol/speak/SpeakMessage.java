@@ -1,0 +1,93 @@
+package com.stagecast.relay.protocol.speak;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** The first byte of each message between a speaker and a broker, and the messages that have fields. */
+public enum SpeakMessage {
+    /** Speaker to broker: a {@link Ping}. */
+    PING,
+    /** Broker to speaker: a {@link Status}, in answer to a ping or when the floor changes. */
+    STATUS,
+    /** Speaker to broker, for each status: its {@code askedNs}, and the speaker's monotonic clock in microseconds. */
+    CLOCK,
+    /** Speaker to broker: frames, oldest first, up to the end of the message. */
+    FRAMES,
+    /** Broker to speaker: a first and a last sequence that did not arrive. */
+    MISSING,
+    /** Speaker to broker. */
+    GOODBYE,
+    /** Broker to speaker: a reason. The session is over. */
+    REFUSED;
+
+    public Writer start(Writer out) {
+        return out.clear().choice(this);
+    }
+
+    /**
+     * The body of a speaker's hello.
+     *
+     * @param pass from an earlier status, or empty; it excuses the token from its expiry
+     * @param source names this run of the application; connections that share it send the same frames
+     * @param yields whether it waits while another source of the same speaker is alive, rather than replace that one
+     * @param base as in {@link Ping}
+     */
+    public record Hello(String token, byte[] pass, long source, boolean yields, long base) {
+        public byte[] toBytes() {
+            return new Writer().text(token).bytes(pass).u64(source).bool(yields).varint(base).toBytes();
+        }
+
+        public static Hello read(Reader in) {
+            return new Hello(in.text(), in.bytes(), in.u64(), in.bool(), in.varint());
+        }
+    }
+
+    /** Keeps the session, and tells the highest base that any broker has given this source, or 0. */
+    public record Ping(long base) {
+        /** As long as the longest status, so that the answer does not amplify. */
+        public static final int BYTES = 100;
+
+        public Writer write(Writer out) {
+            return PING.start(out).varint(base).padTo(BYTES);
+        }
+
+        public static Ping read(Reader in) {
+            Ping ping = new Ping(in.varint());
+            in.skip(BYTES - in.position());
+            return ping;
+        }
+    }
+
+    /**
+     * @param version the broker's catalog version: of two statuses, the higher one's floor and brokers are right
+     * @param grant the grant to speak under, or 0
+     * @param base where this source's sequences start, above those of every earlier source; 0 while it must wait
+     */
+    public record Status(
+            long askedNs,
+            long version,
+            long grant,
+            long base,
+            @Nullable Address brokerA,
+            @Nullable Address brokerB,
+            byte[] pass) {
+        public Writer write(Writer out) {
+            STATUS.start(out).u64(askedNs).varint(version).varint(grant).varint(base);
+            return optional(optional(out, brokerA), brokerB).bytes(pass);
+        }
+
+        public static Status read(Reader in) {
+            return new Status(in.u64(), in.varint(), in.varint(), in.varint(), optional(in), optional(in), in.bytes());
+        }
+
+        private static Writer optional(Writer out, @Nullable Address address) {
+            return address == null ? out.bool(false) : out.bool(true).address(address);
+        }
+
+        private static @Nullable Address optional(Reader in) {
+            return in.bool() ? in.address() : null;
+        }
+    }
+}

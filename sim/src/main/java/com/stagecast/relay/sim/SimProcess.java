@@ -1,0 +1,178 @@
+package com.stagecast.relay.sim;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One thread with one socket in a {@link World}. Its monotonic clock starts anywhere and runs up to 100 ppm off. */
+public final class SimProcess implements Env {
+    private static final long START_OF_2027_MS = 1_798_761_600_000L;
+    private static final int SOCKET_BUFFER_DATAGRAMS = 2048;
+
+    /** How much later than asked a timer fires. It also keeps a machine that is always due from stopping time. */
+    private static final long TIMER_SLACK_NS = 50_000;
+
+    private final World world;
+    private final RandomGenerator random;
+    private final Counters counters = new Counters();
+    private final Queue<Runnable> backlog = new ArrayDeque<>();
+    private final long driftPpm;
+    private Address address;
+    private @Nullable Machine machine;
+    private long clockOffsetNs;
+    private long wallOffsetMs;
+    private long tickAtNs = Long.MAX_VALUE;
+    private double load;
+    private boolean paused;
+    private boolean dead;
+
+    SimProcess(World world, Address address, RandomGenerator random) {
+        this.world = world;
+        this.address = address;
+        this.random = random;
+        clockOffsetNs = random.nextLong(1000 * Timing.SECOND, 1_000_000 * Timing.SECOND);
+        driftPpm = random.nextLong(-100, 101);
+    }
+
+    /** Starts running a machine that was built on this process, and returns it. */
+    public <M extends Machine> M run(M newMachine) {
+        machine = newMachine;
+        post(() -> {});
+        return newMachine;
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    /** Takes another address without telling the machine, as a NAT does. */
+    public void moveTo(Address newAddress) {
+        world.unbind(address, this);
+        address = newAddress;
+        world.bind(address, this);
+    }
+
+    public void kill() {
+        dead = true;
+        backlog.clear();
+        world.unbind(address, this);
+    }
+
+    public boolean isAlive() {
+        return !dead;
+    }
+
+    /** Stops the thread. Its clocks go on, and its socket fills. */
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        enter(() -> {
+            while (!backlog.isEmpty()) {
+                backlog.remove().run();
+            }
+        });
+    }
+
+    /** Pauses for a while as a suspended device does: the monotonic clock stops too. */
+    public void sleep(long durationNs) {
+        pause();
+        world.after(durationNs, () -> {
+            clockOffsetNs -= durationNs;
+            resume();
+        });
+    }
+
+    public void stepWallClock(long byMs) {
+        wallOffsetMs += byMs;
+    }
+
+    /** Sets what {@link #load()} reports. Work takes no virtual time. */
+    public void setLoad(double share) {
+        load = share;
+    }
+
+    @Override
+    public long nowNs() {
+        return clockOffsetNs + world.nowNs() + world.nowNs() / 1000 * driftPpm / 1000;
+    }
+
+    @Override
+    public long wallMs() {
+        return START_OF_2027_MS + wallOffsetMs + world.nowNs() / Timing.MS;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        if (length > Datagram.MAX_BYTES) {
+            throw new AssertionError("a datagram of " + length + " bytes would be fragmented");
+        }
+        if (!dead) {
+            world.send(address, to, Arrays.copyOf(datagram, length));
+        }
+    }
+
+    @Override
+    public void post(Runnable task) {
+        world.after(0, () -> enter(task));
+    }
+
+    @Override
+    public double load() {
+        return load;
+    }
+
+    @Override
+    public Counters counters() {
+        return counters;
+    }
+
+    void receive(Address from, byte[] datagram) {
+        Machine receiver = machine;
+        if (receiver != null && backlog.size() < SOCKET_BUFFER_DATAGRAMS) {
+            enter(() -> receiver.onDatagram(from, new Reader(datagram.clone())));
+        }
+    }
+
+    private void enter(Runnable input) {
+        if (dead) {
+            return;
+        }
+        if (paused) {
+            backlog.add(input);
+            return;
+        }
+        input.run();
+        if (machine != null && !dead) {
+            long waitNs = Math.min(Math.max(machine.onTick(), nowNs()) - nowNs(), Timing.SECOND) + TIMER_SLACK_NS;
+            long atNs = world.nowNs() + waitNs;
+            if (atNs + TIMER_SLACK_NS < tickAtNs) {
+                tickAtNs = atNs;
+                world.after(waitNs, () -> onTimer(atNs));
+            }
+        }
+    }
+
+    private void onTimer(long atNs) {
+        if (atNs == tickAtNs) {
+            tickAtNs = Long.MAX_VALUE;
+            enter(() -> {});
+        }
+    }
+}
