@@ -38,12 +38,14 @@ final class Voter {
 
     void onMessage(Link from, Reader in) {
         switch (FenceMessage.read(in)) {
-            case FenceMessage.LeaseRequest(long nonce) when from.role() == Role.BROKER -> {
+            case FenceMessage.LeaseRequest(long nonce)
+            when from.role() == Role.BROKER -> {
                 if (isCaughtUp()) {
                     from.send(new FenceMessage.LeaseGrant(nonce, mesh.catalog().version()).write(out));
                 }
             }
-            case FenceMessage.LeaseGrant(long nonce, long version) when from.role() == Role.DIRECTORY -> {
+            case FenceMessage.LeaseGrant(long nonce, long version)
+            when from.role() == Role.DIRECTORY -> {
                 if (nonce == startNonce) {
                     votesFromVersion = Math.min(votesFromVersion, version);
                 }

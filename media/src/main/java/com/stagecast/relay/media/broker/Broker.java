@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -50,6 +51,10 @@ public final class Broker implements Machine {
         mesh.serve(speakers);
         mesh.on(Topic.STREAM, bridges::onMessage);
         mesh.on(Topic.FENCE, this::onFence);
+    }
+
+    public Catalog catalog() {
+        return mesh.catalog();
     }
 
     @Override
@@ -105,7 +110,8 @@ public final class Broker implements Machine {
     private void onFence(Link from, Reader in) {
         switch (FenceMessage.read(in)) {
             case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
-            case FenceMessage.Query query when from.role() == Role.REGISTRY -> {
+            case FenceMessage.Query query
+            when from.role() == Role.REGISTRY -> {
                 mesh.feed().onClaim(from, query.version());
                 witness.onQuery(from, query);
             }

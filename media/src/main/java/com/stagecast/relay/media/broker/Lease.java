@@ -91,7 +91,8 @@ final class Lease {
         reckonedVersion = mesh.catalog().version();
         List<String> voters = mesh.catalog().voters(lane);
         long[] votes = voters.stream()
-                .mapToLong(voter -> bridges.containsKey(voter) ? bridges.get(voter).untilNs(reckonedVersion) : 0)
+                .mapToLong(
+                        voter -> bridges.containsKey(voter) ? bridges.get(voter).untilNs(reckonedVersion) : 0)
                 .sorted()
                 .toArray();
         long byCells = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];

@@ -223,6 +223,7 @@ final class Speakers implements Guests {
                 catalog.version(),
                 room.floor().isHeldBy(microphone.speaker) ? room.floor().grant() : 0,
                 microphone.isLive(connection) ? microphone.base() : 0,
+                microphone.highest(),
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),
                 connection.pass);

@@ -36,7 +36,13 @@ public enum SpeakMessage {
      */
     public record Hello(String token, byte[] pass, long source, boolean yields, long base) {
         public byte[] toBytes() {
-            return new Writer().text(token).bytes(pass).u64(source).bool(yields).varint(base).toBytes();
+            return new Writer()
+                    .text(token)
+                    .bytes(pass)
+                    .u64(source)
+                    .bool(yields)
+                    .varint(base)
+                    .toBytes();
         }
 
         public static Hello read(Reader in) {
@@ -47,7 +53,7 @@ public enum SpeakMessage {
     /** Keeps the session, and tells the highest base that any broker has given this source, or 0. */
     public record Ping(long base) {
         /** As long as the longest status, so that the answer does not amplify. */
-        public static final int BYTES = 100;
+        public static final int BYTES = 104;
 
         public Writer write(Writer out) {
             return PING.start(out).varint(base).padTo(BYTES);
@@ -61,25 +67,42 @@ public enum SpeakMessage {
     }
 
     /**
+     * What a broker knows.
+     *
      * @param version the broker's catalog version: of two statuses, the higher one's floor and brokers are right
      * @param grant the grant to speak under, or 0
      * @param base where this source's sequences start, above those of every earlier source; 0 while it must wait
+     * @param highest the highest sequence that the broker has admitted from this speaker
      */
     public record Status(
             long askedNs,
             long version,
             long grant,
             long base,
+            long highest,
             @Nullable Address brokerA,
             @Nullable Address brokerB,
             byte[] pass) {
         public Writer write(Writer out) {
-            STATUS.start(out).u64(askedNs).varint(version).varint(grant).varint(base);
+            STATUS.start(out)
+                    .u64(askedNs)
+                    .varint(version)
+                    .varint(grant)
+                    .varint(base)
+                    .varint(highest);
             return optional(optional(out, brokerA), brokerB).bytes(pass);
         }
 
         public static Status read(Reader in) {
-            return new Status(in.u64(), in.varint(), in.varint(), in.varint(), optional(in), optional(in), in.bytes());
+            return new Status(
+                    in.u64(),
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    optional(in),
+                    optional(in),
+                    in.bytes());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {
