@@ -47,8 +47,8 @@ public abstract class Loop implements AutoCloseable {
     private long previousStallNs;
     private long nextLogNs;
 
-    protected Loop(String name, int watchedFd) throws IOException {
-        waiter = new Waiter(watchedFd);
+    protected Loop(String name, int... watchedFds) throws IOException {
+        waiter = new Waiter(watchedFds);
         thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     }
 

@@ -1,8 +1,8 @@
 package com.stagecast.relay.host;
 
+import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
 import com.stagecast.relay.host.linux.Socket;
-import com.stagecast.relay.host.send.Outlet;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -10,6 +10,8 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletionException;
@@ -17,11 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real world for one machine: a thread and a UDP socket of its own. */
+/** The real world for one machine: a thread and a UDP socket of its own. Others may {@link #open} ports beside it. */
 public final class MachineLoop extends Loop implements Env {
     /** Holds about 10,000 small datagrams: one from each listener of a full voice server. */
     static final int BUFFER_BYTES = 4 << 20;
@@ -37,21 +38,23 @@ public final class MachineLoop extends Loop implements Env {
     private final Reader reader = new Reader(datagram);
     private final Counter received = counters().get("udp_received_total");
     private final Counter oversize = counters().dropped("oversize_datagram");
-    private final Counter kernelDrops = counters().dropped("kernel_receive_buffer");
-    private final Socket socket;
-    private final Address address;
-    private final Outlet outlet;
-    private @Nullable Machine machine;
+    private final Int2ObjectMap<Port> extrasByFd = new Int2ObjectOpenHashMap<>();
 
-    private MachineLoop(String name, Socket socket, Sending sending, int bufferBytes) throws IOException {
-        super(name, socket.fd());
-        this.socket = socket;
-        address = socket.localAddress();
-        outlet = sending.open(socket, counters());
+    /** Kept apart from the main socket, since being in an epoll set makes each send dearer. */
+    private final Epoll extraSockets;
+
+    private final Port main;
+    private Port[] extras = {};
+
+    private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
+            throws IOException {
+        super(name, socket.fd(), extraSockets.fd());
+        this.extraSockets = extraSockets;
+        main = new Port(this, socket, sending);
         socket.requestBuffers(bufferBytes);
         int granted = socket.receiveBufferBytes();
         counters().get("udp_receive_buffer_bytes").set(granted);
-        LOG.info("{} is on UDP {} with a receive buffer of {} bytes", name, address, granted);
+        LOG.info("{} is on UDP {} with a receive buffer of {} bytes", name, main.address(), granted);
         if (granted < bufferBytes) {
             LOG.warn("bursts may overflow it: set net.core.rmem_max and wmem_max to {}", bufferBytes);
         }
@@ -69,7 +72,7 @@ public final class MachineLoop extends Loop implements Env {
     static MachineLoop bind(String name, Address local, Sending sending, int bufferBytes) throws IOException {
         Socket socket = Socket.udp(local);
         try {
-            return new MachineLoop(name, socket, sending, bufferBytes);
+            return new MachineLoop(name, socket, new Epoll(), sending, bufferBytes);
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -80,7 +83,7 @@ public final class MachineLoop extends Loop implements Env {
     public <M extends Machine> M start(Function<Env, M> constructor) {
         var built = ask(() -> {
             M made = constructor.apply(this);
-            machine = made;
+            main.start(made);
             return made;
         });
         startThread();
@@ -94,7 +97,23 @@ public final class MachineLoop extends Loop implements Env {
 
     /** Where the socket is bound. */
     public Address address() {
-        return address;
+        return main.address();
+    }
+
+    /** Opens another socket, for another machine that shares this thread. Call it on the loop's thread. */
+    public Port open(Address local) throws IOException {
+        Socket socket = Socket.udp(local);
+        socket.requestBuffers(BUFFER_BYTES);
+        extraSockets.add(socket);
+        Port port = new Port(this, socket, Sending.UDP);
+        extrasByFd.put(socket.fd(), port);
+        extras = extrasByFd.values().toArray(Port[]::new);
+        return port;
+    }
+
+    void forget(Port port) {
+        extrasByFd.remove(port.socket().fd());
+        extras = extrasByFd.values().toArray(Port[]::new);
     }
 
     @Override
@@ -109,11 +128,7 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public void send(Address to, byte[] bytes, int length) {
-        if (length > Datagram.MAX_BYTES) {
-            oversize.increment();
-        } else {
-            outlet.send(to, bytes, 0, length);
-        }
+        main.send(to, bytes, length);
     }
 
     @Override
@@ -126,31 +141,48 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public double load() {
-        return Math.max(super.load(), outlet.load());
+        return Math.max(super.load(), main.outlet().load());
     }
 
     @Override
     protected long turn() {
-        if (machine != null) {
-            receive(machine);
+        receive(main);
+        int ready = extras.length == 0 ? 0 : extraSockets.poll();
+        for (int i = 0; i < ready; i++) {
+            Port port = extrasByFd.get(extraSockets.readyFd(i));
+            if (port != null) {
+                receive(port);
+            }
         }
         runPosted();
-        long dueNs = machine == null ? Long.MAX_VALUE : tick(machine);
-        outlet.flush();
+        long dueNs = tick(main);
+        for (Port port : extras) {
+            dueNs = Math.min(dueNs, tick(port));
+        }
+        main.outlet().flush();
+        for (Port port : extras) {
+            port.outlet().flush();
+        }
         return dueNs;
     }
 
-    private void receive(Machine receiver) {
+    private long tick(Port port) {
+        Machine machine = port.machine();
+        return machine == null ? Long.MAX_VALUE : tick(machine);
+    }
+
+    private void receive(Port port) {
         int count = Messages.CAPACITY;
-        for (int batch = 0; batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY; batch++) {
-            count = inbox.receive(socket);
+        for (int batch = 0; batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.isOpen(); batch++) {
+            count = inbox.receive(port.socket());
             received.add(count);
             for (int i = 0; i < count; i++) {
+                Machine machine = port.machine();
                 int length = inbox.read(i, datagram);
                 if (length < 0) {
                     oversize.increment();
-                } else {
-                    deliver(receiver, inbox.peer(i), reader.wrap(datagram, length));
+                } else if (machine != null) {
+                    deliver(machine, inbox.peer(i), reader.wrap(datagram, length));
                 }
             }
         }
@@ -158,12 +190,18 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     protected void measure() {
-        kernelDrops.set(socket.kernelDrops());
+        main.countKernelDrops();
+        for (Port port : extras) {
+            port.countKernelDrops();
+        }
     }
 
     @Override
     protected void release() {
-        outlet.close();
-        socket.close();
+        for (Port port : extras) {
+            port.close();
+        }
+        main.close();
+        extraSockets.close();
     }
 }

@@ -3,32 +3,37 @@ package com.stagecast.relay.host.linux;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 
-/** Lets one thread sleep until a descriptor is readable, a time has passed, or another thread wakes it. */
+/** Lets one thread sleep until one of some descriptors is readable, a time has passed, or another thread wakes it. */
 public final class Waiter implements AutoCloseable {
     private static final short POLLIN = 1;
-    private static final int WAKE_POLL = 0;
-    private static final int WATCHED_POLL = 8;
-    private static final int TIMEOUT = 16;
-    private static final int ONE = 32;
-    private static final int DISCARD = 40;
+    private static final int TIMEOUT = 0;
+    private static final int ONE = 16;
+    private static final int DISCARD = 24;
+    private static final int POLLS = 32;
+    private static final int POLL_BYTES = 8;
 
-    private final Memory memory = Memory.allocate(48);
+    private final Memory memory;
+    private final int polls;
     private final int eventFd;
     private boolean closed;
 
-    public Waiter(int watchedFd) throws IOException {
+    public Waiter(int... watchedFds) throws IOException {
         long fd = Syscall.EVENTFD2.call(0, Syscall.CLOEXEC | Syscall.NONBLOCK, 0);
         eventFd = (int) Syscall.check(fd, "open an eventfd");
-        memory.bytes().putInt(WAKE_POLL, eventFd).putShort(WAKE_POLL + 4, POLLIN);
-        memory.bytes().putInt(WATCHED_POLL, watchedFd).putShort(WATCHED_POLL + 4, POLLIN);
+        polls = 1 + watchedFds.length;
+        memory = Memory.allocate(POLLS + polls * POLL_BYTES);
         memory.bytes().putLong(ONE, 1);
+        for (int i = 0; i < polls; i++) {
+            int at = POLLS + i * POLL_BYTES;
+            memory.bytes().putInt(at, i == 0 ? eventFd : watchedFds[i - 1]).putShort(at + 4, POLLIN);
+        }
     }
 
     /** The timeout is exact to the kernel's timer slack, 50 µs by default. */
     public void await(long timeoutNs) {
         memory.bytes().putLong(TIMEOUT, timeoutNs / Timing.SECOND).putLong(TIMEOUT + 8, timeoutNs % Timing.SECOND);
-        Syscall.PPOLL.call(memory.address(), 2, memory.address() + TIMEOUT);
-        if (memory.bytes().getShort(WAKE_POLL + 6) != 0) {
+        Syscall.PPOLL.call(memory.address() + POLLS, polls, memory.address() + TIMEOUT);
+        if (memory.bytes().getShort(POLLS + 6) != 0) {
             Syscall.READ.call(eventFd, memory.address() + DISCARD, Long.BYTES);
         }
     }

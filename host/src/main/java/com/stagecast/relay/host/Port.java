@@ -1,0 +1,124 @@
+package com.stagecast.relay.host;
+
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.host.send.Outlet;
+import com.stagecast.relay.host.send.Sending;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Datagram;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One socket of a {@link MachineLoop} and the machine behind it, which is ticked in every turn of that loop. */
+public final class Port implements Env, AutoCloseable {
+    private final MachineLoop loop;
+    private final Socket socket;
+    private final Address address;
+    private final Outlet outlet;
+    private final Counter kernelDrops;
+    private @Nullable Machine machine;
+    private long kernelDropsCounted;
+    private boolean open = true;
+
+    Port(MachineLoop loop, Socket socket, Sending sending) throws IOException {
+        this.loop = loop;
+        this.socket = socket;
+        address = socket.localAddress();
+        outlet = sending.open(socket, loop.counters());
+        kernelDrops = loop.counters().dropped("kernel_receive_buffer");
+    }
+
+    public void start(Machine owner) {
+        machine = owner;
+        post(() -> {}); // another turn, in case this one's ticks are over
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    /** Sends what is waiting, and stops the machine. */
+    @Override
+    public void close() {
+        if (open) {
+            open = false;
+            machine = null;
+            loop.forget(this);
+            outlet.close();
+            socket.close();
+        }
+    }
+
+    @Override
+    public long nowNs() {
+        return loop.nowNs();
+    }
+
+    @Override
+    public long wallMs() {
+        return loop.wallMs();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return loop.random();
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        if (length > Datagram.MAX_BYTES) {
+            counters().dropped("oversize_datagram").increment();
+        } else if (open) {
+            outlet.send(to, datagram, 0, length);
+        }
+    }
+
+    @Override
+    public void post(Runnable task) {
+        loop.post(task);
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> done) {
+        loop.offload(work, done);
+    }
+
+    @Override
+    public double load() {
+        return loop.load();
+    }
+
+    @Override
+    public Counters counters() {
+        return loop.counters();
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    Socket socket() {
+        return socket;
+    }
+
+    Outlet outlet() {
+        return outlet;
+    }
+
+    @Nullable
+    Machine machine() {
+        return machine;
+    }
+
+    void countKernelDrops() {
+        long total = socket.kernelDrops();
+        kernelDrops.add(total - kernelDropsCounted);
+        kernelDropsCounted = total;
+    }
+}
