@@ -1,0 +1,32 @@
+package com.stagecast.relay.protocol.listen;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** A frame's place in its room's order, which is the same at every server. */
+public record Mark(long grant, long sequence) {
+    /** Before every frame, since no grant is 0. */
+    public static final Mark NONE = new Mark(0, 0);
+
+    public static Mark of(Frame frame) {
+        return new Mark(frame.grant(), frame.sequence());
+    }
+
+    /** The frame that was spoken just before this one, or {@link #NONE} if it starts a take. */
+    public static Mark before(Frame frame) {
+        return frame.startsTake() || frame.sequence() == 0 ? NONE : new Mark(frame.grant(), frame.sequence() - 1);
+    }
+
+    public boolean isAfter(Mark other) {
+        return grant > other.grant || (grant == other.grant && sequence > other.sequence);
+    }
+
+    Writer write(Writer out) {
+        return out.varint(grant).varint(sequence);
+    }
+
+    static Mark read(Reader in) {
+        return new Mark(in.varint(), in.varint());
+    }
+}

@@ -1,0 +1,113 @@
+package com.stagecast.relay.protocol.listen;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.Ticket;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** What a voice server says on a listener's session. Audio has datagrams of its own: see {@link AudioCipher}. */
+public sealed interface Reply {
+    /**
+     * Accepts a hello.
+     *
+     * @param helloUs the server's clock just after the hello arrived
+     * @param joined null if the hello showed a ticket
+     */
+    record Welcome(
+            long helloUs,
+            AudioKeys keys,
+            @Nullable Joined joined,
+            @Nullable Standby standby) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            keys.write(out.u8(1).varint(helloUs));
+            out.bool(joined != null);
+            if (joined != null) {
+                joined.ticket.write(out.varint(joined.generation).bytes(joined.receipt));
+            }
+            return writeOptional(out, standby);
+        }
+    }
+
+    /** The acknowledgement of a join, which its cell's directory has committed. */
+    record Joined(long generation, byte[] receipt, Ticket ticket) {}
+
+    /**
+     * Answers a ping.
+     *
+     * @param newest the last frame that the server has, or {@link Mark#NONE} if that is too old to play
+     * @param standby null unless the listener needs another
+     */
+    record Pong(
+            long askedUs,
+            long serverUs,
+            Mark newest,
+            @Nullable Standby standby) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return writeOptional(newest.write(out.u8(2).varint(askedUs).varint(serverUs)), standby);
+        }
+    }
+
+    /** Names the server to keep a warm session with from now on. */
+    record Standby(String name, Address address) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(3).text(name).address(address);
+        }
+    }
+
+    /** Asks the listener to find a seat on another server, or in another cell. Audio goes on meanwhile. */
+    record Move(boolean leaveCell) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(4).bool(leaveCell);
+        }
+    }
+
+    /** Sent to an address that a request came from, but that has not proved that it can answer. */
+    record Challenge(long nonce) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(5).u64(nonce);
+        }
+    }
+
+    /** Refuses a hello, or ends a session. The listener holds no seat here, and stays away for the given time. */
+    record End(Reason reason, int retryMs) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(6).choice(reason).u16(retryMs);
+        }
+    }
+
+    Writer write(Writer out);
+
+    static Reply read(Reader in) {
+        return switch (in.u8()) {
+            case 1 ->
+                new Welcome(
+                        in.varint(),
+                        AudioKeys.read(in),
+                        in.bool() ? new Joined(in.varint(), in.bytes(), Ticket.read(in)) : null,
+                        readOptional(in));
+            case 2 -> new Pong(in.varint(), in.varint(), Mark.read(in), readOptional(in));
+            case 3 -> new Standby(in.text(), in.address());
+            case 4 -> new Move(in.bool());
+            case 5 -> new Challenge(in.u64());
+            case 6 -> new End(in.choice(Reason.values()), in.u16());
+            default -> throw new MalformedException("unknown reply of a voice server");
+        };
+    }
+
+    private static Writer writeOptional(Writer out, @Nullable Standby standby) {
+        return standby == null ? out.u8(0) : standby.write(out);
+    }
+
+    private static @Nullable Standby readOptional(Reader in) {
+        return in.bool() ? new Standby(in.text(), in.address()) : null;
+    }
+}

@@ -1,0 +1,106 @@
+package com.stagecast.relay.protocol.listen;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts copies of a room's frames, from any number of paths, into one strictly rising order. A frame behind a hole waits
+ * for a bounded time. The mark and the fences only rise: no silence, however long, lets an old sender back in.
+ */
+public final class Sequencer {
+    /** 400 ms of the shortest Opus packets is 160 frames. */
+    public static final int MAX_WAITING = 256;
+
+    private final List<Waiting> waiting = new ArrayList<>(1); // in order
+    private Mark mark = Mark.NONE;
+    private long epochA;
+    private long epochB;
+
+    /** What became of an offered frame. */
+    public enum Verdict {
+        TAKEN,
+        /** It is here already, or its turn has passed. */
+        COPY,
+        /** Its speaker or its broker has a successor. */
+        FENCED
+    }
+
+    private record Waiting(Frame frame, Mark place, Mark previous, long untilNs) {}
+
+    /** Takes a frame that is to wait for {@code previous} until the given time. Poll until null afterwards. */
+    public Verdict offer(Frame frame, Mark previous, long untilNs) {
+        if (isFenced(frame)) {
+            return Verdict.FENCED;
+        }
+        if (frame.lane() == Lane.A) {
+            epochA = frame.brokerEpoch();
+        } else {
+            epochB = frame.brokerEpoch();
+        }
+        Mark place = Mark.of(frame);
+        int at = waiting.size();
+        while (at > 0 && waiting.get(at - 1).place.isAfter(place)) {
+            at--;
+        }
+        if (!place.isAfter(at == 0 ? mark : waiting.get(at - 1).place)) {
+            if (at > 0 && mark.isAfter(previous) && waiting.get(at - 1).previous.isAfter(mark)) {
+                waiting.set(at - 1, new Waiting(frame, place, previous, untilNs)); // its sender gave up on the hole
+            }
+            return Verdict.COPY;
+        }
+        waiting.add(at, new Waiting(frame, place, previous, untilNs));
+        return Verdict.TAKEN;
+    }
+
+    /** The next frame whose turn has come, or null. */
+    public @Nullable Frame poll(long nowNs) {
+        while (!waiting.isEmpty() && isReady(waiting.get(0), nowNs)) {
+            Waiting next = waiting.remove(0);
+            if (!isFenced(next.frame)) {
+                mark = next.place;
+                return next.frame;
+            }
+        }
+        return null;
+    }
+
+    /** When the first hole is given up, or {@code Long.MAX_VALUE} if nothing waits. */
+    public long dueNs() {
+        long dueNs = Long.MAX_VALUE;
+        for (int i = 0; i < waiting.size(); i++) {
+            dueNs = Math.min(dueNs, waiting.get(i).untilNs);
+        }
+        return dueNs;
+    }
+
+    /** The last frame that was let through. */
+    public Mark mark() {
+        return mark;
+    }
+
+    /** The frame behind the last hole, or null if nothing waits. */
+    public @Nullable Mark behindLastHole() {
+        for (int i = waiting.size() - 1; i >= 0; i--) {
+            if (i == 0 || waiting.get(i).previous.isAfter(waiting.get(i - 1).place)) {
+                return waiting.get(i).place;
+            }
+        }
+        return null;
+    }
+
+    /** Drops the frames that wait. Copies of them are welcome afterwards. */
+    public void dropWaiting() {
+        waiting.clear();
+    }
+
+    private boolean isReady(Waiting first, long nowNs) {
+        return !first.previous.isAfter(mark) || mark.grant() == 0 || waiting.size() > MAX_WAITING || nowNs >= dueNs();
+    }
+
+    private boolean isFenced(Frame frame) {
+        return frame.grant() < mark.grant() || frame.brokerEpoch() < (frame.lane() == Lane.A ? epochA : epochB);
+    }
+}

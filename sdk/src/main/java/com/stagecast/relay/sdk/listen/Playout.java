@@ -1,0 +1,97 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * An adaptive playout schedule: says when each frame should start to sound, so that frames which arrive unevenly are
+ * heard evenly. The application keeps a frame until then. One thread at a time may use it.
+ *
+ * <p>A frame that comes after its turn is not thrown away: the wait is concealed once, and the schedule slips, which is
+ * how the buffer grows. It shrinks again in the speaker's pauses, and by playing up to 2% fast. No frame is ever due
+ * 400 ms or more after its capture.
+ */
+public final class Playout {
+    /** Returned for a frame that can no longer start in time. */
+    public static final long MISSED = -1;
+
+    /** What is kept in hand beyond the slowest recent frame. */
+    private static final long MARGIN_NS = 20 * Timing.MS;
+
+    /** The slowest frame is remembered for at least one such period and at most two. */
+    private static final long MEMORY_NS = 4 * Timing.SECOND;
+
+    private static final int SPEED_UP_DIVISOR = 50;
+
+    private long grant;
+    private long sequence;
+    private long mediaEndNs;
+    private long soundEndNs;
+    private long offsetNs; // from the take's timeline to the local clock
+    private long slowestNs;
+    private long slowestBeforeNs;
+    private long forgetAtNs;
+    private long concealedNs;
+    private long waitedNs;
+    private long frames;
+
+    /** Takes each played frame in turn, and returns when it should start, or {@link #MISSED}. */
+    public long schedule(Frame frame, long nowNs) {
+        long mediaNs = frame.mediaUs() * 1000;
+        long durationNs = frame.durationUs() * 1000L;
+        long transitNs = nowNs - mediaNs;
+        if (frames == 0 || frame.grant() != grant || frame.startsTake() || mediaNs < mediaEndNs - durationNs) {
+            startTake(transitNs, nowNs);
+        } else {
+            remember(transitNs, nowNs);
+            long skippedNs = Math.max(0, mediaNs - mediaEndNs);
+            long lostNs = Math.min(skippedNs, (frame.sequence() - sequence - 1) * durationNs);
+            long pauseNs = skippedNs - lostNs;
+            long surplusNs = offsetNs - (Math.max(slowestNs, slowestBeforeNs) + MARGIN_NS);
+            long stepNs = pauseNs / 2 + durationNs / SPEED_UP_DIVISOR;
+            offsetNs -= Math.max(-stepNs, Math.min(stepNs, surplusNs));
+            concealedNs += lostNs + Math.max(0, transitNs - offsetNs);
+            offsetNs = Math.max(offsetNs, transitNs);
+        }
+        grant = frame.grant();
+        sequence = frame.sequence();
+        mediaEndNs = mediaNs + durationNs;
+        frames++;
+        offsetNs = Math.min(offsetNs, frame.captureNs() + Timing.MAX_AGE_NS - Timing.MS - mediaNs);
+        long dueNs = mediaNs + offsetNs;
+        if (dueNs < nowNs) {
+            concealedNs += durationNs;
+            return MISSED;
+        }
+        soundEndNs = dueNs + durationNs;
+        waitedNs += dueNs - nowNs;
+        return dueNs;
+    }
+
+    /** For how long speech was not there when it was due: lost frames, and waits for slow ones. */
+    public long concealedNs() {
+        return concealedNs;
+    }
+
+    /** How long frames have waited for their turn, on average. */
+    public long delayNs() {
+        return frames == 0 ? 0 : waitedNs / frames;
+    }
+
+    /** Each take has its own timeline, so the delay that earlier ones built up is not carried over. */
+    private void startTake(long transitNs, long nowNs) {
+        slowestNs = transitNs;
+        slowestBeforeNs = transitNs;
+        forgetAtNs = nowNs + MEMORY_NS;
+        offsetNs = transitNs + Math.max(MARGIN_NS, soundEndNs - nowNs);
+    }
+
+    private void remember(long transitNs, long nowNs) {
+        if (nowNs >= forgetAtNs) {
+            slowestBeforeNs = slowestNs;
+            slowestNs = transitNs;
+            forgetAtNs = nowNs + MEMORY_NS;
+        }
+        slowestNs = Math.max(slowestNs, transitNs);
+    }
+}
