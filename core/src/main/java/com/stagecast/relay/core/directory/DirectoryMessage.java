@@ -1,0 +1,88 @@
+package com.stagecast.relay.core.directory;
+
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * What a voice server and its cell's directory say to each other. Any of it may be lost or repeated.
+ *
+ * <p>A server holds its claims under a tenure, which ends when it falls silent or starts again. Within a tenure it
+ * numbers its batches, and the directory applies each once and in order.
+ */
+public sealed interface DirectoryMessage {
+    /** How many batches a server may have sent beyond the last that was answered. */
+    int WINDOW = 16;
+
+    /** Leaves room in a datagram for the other fields of a message that lists seats. */
+    int MAX_SEAT_BYTES = 1150;
+
+    /** A server is alive. It goes to every member, and the leader answers at once, without the log. */
+    record Heartbeat() implements DirectoryMessage {}
+
+    /** The sender leads, and has this tenure on record for the server, or 0. */
+    record Leading(long tenure) implements DirectoryMessage {}
+
+    /** Ends the server's tenure and starts another, unless the last one was opened with the same nonce. */
+    record Open(long nonce) implements DirectoryMessage {}
+
+    record Opened(long nonce, long tenure) implements DirectoryMessage {}
+
+    /** Claims seats under their generations, and releases those with generation 0. Numbers start at 1. */
+    record Batch(long tenure, long number, List<Seat.At> seats) implements DirectoryMessage {}
+
+    /**
+     * A batch is in the log. For each of its seats: 0 if the server holds it as it asked, {@link #FULL} if there is no
+     * room for it, or else the higher generation that stands.
+     */
+    record Committed(long tenure, long number, List<Long> verdicts) implements DirectoryMessage {
+        public static final long FULL = 1;
+    }
+
+    /** The tenure is over, and so are its claims. */
+    record Expired(long tenure) implements DirectoryMessage {}
+
+    /** Seats of this server that higher generations have taken. It is repeated until the server releases them. */
+    record Replaced(List<Seat.At> winners) implements DirectoryMessage {}
+
+    /** Clears the writer, and writes this message with its topic. */
+    default Writer write(Writer out) {
+        return writeBody(out.clear().choice(Topic.DIRECTORY));
+    }
+
+    default Writer writeBody(Writer out) {
+        return switch (this) {
+            case Heartbeat() -> out.u8(1);
+            case Leading(long tenure) -> out.u8(2).varint(tenure);
+            case Open(long nonce) -> out.u8(3).u64(nonce);
+            case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
+            case Batch(long tenure, long number, List<Seat.At> seats) ->
+                out.u8(5).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
+            case Committed(long tenure, long number, List<Long> verdicts) ->
+                out.u8(6).varint(tenure).varint(number).list(verdicts, Writer::varint);
+            case Expired(long tenure) -> out.u8(7).varint(tenure);
+            case Replaced(List<Seat.At> winners) -> out.u8(8).list(winners, (to, seat) -> seat.write(to));
+        };
+    }
+
+    static DirectoryMessage read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new Heartbeat();
+            case 2 -> new Leading(in.varint());
+            case 3 -> new Open(in.u64());
+            case 4 -> new Opened(in.u64(), in.varint());
+            case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.At::read));
+            case 6 -> new Committed(in.varint(), in.varint(), in.list(Reader::varint));
+            case 7 -> new Expired(in.varint());
+            case 8 -> new Replaced(in.list(Seat.At::read));
+            default -> throw new MalformedException("unknown directory message");
+        };
+    }
+
+    /** An upper bound on what a seat adds to a message that lists it, or to the answer. */
+    static int bytesOf(Seat seat) {
+        return new Writer().varint(seat.room()).text(seat.participant()).length() + Long.BYTES + 1;
+    }
+}

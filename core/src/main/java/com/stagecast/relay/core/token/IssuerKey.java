@@ -1,0 +1,68 @@
+package com.stagecast.relay.core.token;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSVerifier;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.crypto.RSASSAVerifier;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jwt.SignedJWT;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.jspecify.annotations.Nullable;
+
+/** One public key of the token issuer. The key decides the algorithm, and a token's header can only agree with it. */
+record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<SignedJWT> signed) {
+    private static final int MIN_RSA_BITS = 2048;
+
+    static IssuerKey of(JWK jwk) throws JOSEException {
+        if (jwk.isPrivate()) {
+            throw new JOSEException("it is secret, and with it a node could mint tokens");
+        }
+        return switch (jwk) {
+            case OctetKeyPair key when Curve.Ed25519.equals(key.getCurve()) -> ed25519(key);
+            case ECKey key
+            when Curve.P_256.equals(key.getCurve()) -> of(key, JWSAlgorithm.ES256, new ECDSAVerifier(key));
+            case RSAKey key when key.size() >= MIN_RSA_BITS -> of(key, JWSAlgorithm.RS256, new RSASSAVerifier(key));
+            default ->
+                throw new JOSEException("it is not Ed25519, P-256, or RSA of at least " + MIN_RSA_BITS + " bits");
+        };
+    }
+
+    boolean fits(JWSHeader header) {
+        return algorithms.contains(header.getAlgorithm())
+                && (id == null || header.getKeyID() == null || id.equals(header.getKeyID()));
+    }
+
+    private static IssuerKey of(JWK key, JWSAlgorithm algorithm, JWSVerifier verifier) {
+        return new IssuerKey(key.getKeyID(), Set.of(algorithm), token -> {
+            try {
+                return token.verify(verifier);
+            } catch (JOSEException e) {
+                return false;
+            }
+        });
+    }
+
+    /** Nimbus would need Tink for this, and Bouncy Castle is here already. */
+    private static IssuerKey ed25519(OctetKeyPair key) throws JOSEException {
+        byte[] bytes = key.getDecodedX();
+        Ed25519.PublicPoint point =
+                bytes.length == Ed25519.PUBLIC_KEY_SIZE ? Ed25519.validatePublicKeyFullExport(bytes, 0) : null;
+        if (point == null) {
+            throw new JOSEException("its x is not an Ed25519 public key");
+        }
+        return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.EdDSA, JWSAlgorithm.Ed25519), token -> {
+            byte[] signature = token.getSignature().decode();
+            byte[] input = token.getSigningInput();
+            return signature.length == Ed25519.SIGNATURE_SIZE
+                    && Ed25519.verify(signature, 0, point, input, 0, input.length);
+        });
+    }
+}

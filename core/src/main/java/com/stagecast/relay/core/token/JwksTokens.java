@@ -1,0 +1,124 @@
+package com.stagecast.relay.core.token;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.stagecast.relay.protocol.name.Names;
+import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks JWTs against a JSON Web Key Set of public keys, so that no node is able to mint one. */
+public final class JwksTokens implements Tokens {
+    /** A token with no key id is tried against each key, so this bounds what a forgery costs. */
+    private static final int MAX_KEYS = 8;
+
+    private static final int MAX_TOKEN_LENGTH = 4096;
+
+    private volatile List<IssuerKey> keys;
+
+    /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
+    public JwksTokens(String jwks) {
+        keys = parse(jwks);
+    }
+
+    /** Trusts these keys from now on. A key set that cannot be used throws, and leaves the old keys in force. */
+    public void replaceKeys(String jwks) {
+        keys = parse(jwks);
+    }
+
+    @Override
+    public Claims verify(String token, long wallMs) throws BadTokenException {
+        if (token.length() > MAX_TOKEN_LENGTH) {
+            throw new BadTokenException("the token is over " + MAX_TOKEN_LENGTH + " characters");
+        }
+        SignedJWT jwt;
+        try {
+            jwt = SignedJWT.parse(token);
+        } catch (ParseException | RuntimeException e) { // Nimbus throws unchecked for some headers, such as "null".
+            throw new BadTokenException("the token is not a signed JWT");
+        }
+        checkSignature(jwt);
+        try {
+            return claims(jwt.getJWTClaimsSet(), wallMs);
+        } catch (ParseException e) {
+            throw new BadTokenException("a claim of the token has the wrong type");
+        } catch (IllegalArgumentException e) {
+            throw new BadTokenException("in the token, " + e.getMessage());
+        }
+    }
+
+    private void checkSignature(SignedJWT jwt) throws BadTokenException {
+        if (jwt.getHeader().getCriticalParams() != null) {
+            throw new BadTokenException("the token has a 'crit' header, and no extension is supported");
+        }
+        List<IssuerKey> fitting =
+                keys.stream().filter(key -> key.fits(jwt.getHeader())).toList();
+        if (fitting.isEmpty()) {
+            throw new BadTokenException("no trusted key has the token's 'kid' and 'alg' (EdDSA, ES256 or RS256)");
+        }
+        if (fitting.stream().noneMatch(key -> key.signed().test(jwt))) {
+            throw new BadTokenException("the token's signature is wrong");
+        }
+    }
+
+    private static Claims claims(JWTClaimsSet set, long wallMs) throws BadTokenException, ParseException {
+        if (ms(set.getNotBeforeTime()) > wallMs + Claims.LEEWAY_MS) {
+            throw new BadTokenException("the token is not valid yet");
+        }
+        // Removing a participant bars the tokens issued until then, which one from the future would escape.
+        if (ms(set.getIssueTime()) > wallMs + Claims.LEEWAY_MS) {
+            throw new BadTokenException("the token's 'iat' is in the future; it counts seconds");
+        }
+        Claims.Access access = switch (required("role", set.getStringClaim("role"))) {
+            case "listener" -> Claims.Access.LISTENER;
+            case "speaker" -> Claims.Access.SPEAKER;
+            case "admin" -> Claims.Access.ADMIN;
+            default -> throw new BadTokenException("the token's 'role' is not listener, speaker or admin");
+        };
+        String room = set.getStringClaim("room");
+        return new Claims(
+                Names.participant(required("sub", set.getSubject())),
+                room == null && access == Claims.Access.ADMIN ? "" : Names.room(required("room", room)),
+                access,
+                ms(set.getIssueTime()),
+                ms(required("exp", set.getExpirationTime())));
+    }
+
+    private static long ms(@Nullable Date date) {
+        return date == null ? 0 : date.toInstant().toEpochMilli();
+    }
+
+    private static <T> T required(String claim, @Nullable T value) throws BadTokenException {
+        if (value == null) {
+            throw new BadTokenException("the token has no '" + claim + "'");
+        }
+        return value;
+    }
+
+    private static List<IssuerKey> parse(String jwks) {
+        List<JWK> all;
+        try {
+            all = JWKSet.parse(jwks).getKeys();
+        } catch (ParseException | RuntimeException e) {
+            throw new IllegalArgumentException("the token keys are not a JSON Web Key Set: " + e.getMessage(), e);
+        }
+        if (all.isEmpty() || all.size() > MAX_KEYS) {
+            throw new IllegalArgumentException("there must be 1 to " + MAX_KEYS + " token keys, not " + all.size());
+        }
+        List<IssuerKey> parsed = new ArrayList<>();
+        for (JWK jwk : all) {
+            try {
+                parsed.add(IssuerKey.of(jwk));
+            } catch (JOSEException e) {
+                throw new IllegalArgumentException(
+                        "token key " + (parsed.size() + 1) + " cannot be used: " + e.getMessage(), e);
+            }
+        }
+        return List.copyOf(parsed);
+    }
+}

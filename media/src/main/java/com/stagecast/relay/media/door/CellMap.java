@@ -1,0 +1,73 @@
+package com.stagecast.relay.media.door;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.media.roster.Placement;
+import com.stagecast.relay.protocol.door.Route;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** The cells that take listeners and their doors, as of one catalog. It does not know which of them are alive. */
+final class CellMap {
+    private final List<Open> cells = new ArrayList<>();
+
+    private record Open(Cell cell, List<Address> doors) {}
+
+    private record Ranked(Open open, double rank) {}
+
+    CellMap(Catalog catalog) {
+        Map<String, List<Address>> doors = catalog.nodes(Role.VOICE).stream()
+                .filter(node -> node.drainByMs() == 0)
+                .collect(Collectors.groupingBy(
+                        Node::cell, Collectors.mapping(node -> node.addressOf(Role.VOICE), Collectors.toList())));
+        for (Cell cell : catalog.cells()) {
+            if (cell.drainByMs() == 0 && doors.containsKey(cell.name())) {
+                cells.add(new Open(cell, doors.get(cell.name())));
+            }
+        }
+    }
+
+    /**
+     * The cells for one listener to try. A cell comes first with a chance in proportion to its weight, and the same
+     * goes for each later place, so the share of a dead cell falls evenly on the rest. One of weight 0 comes last.
+     *
+     * @param scatter whether to draw the order afresh; if not, it is the room's own, which keeps the room together
+     */
+    List<Route.Referral> refer(Room room, String preferredCell, boolean scatter, RandomGenerator random) {
+        List<Ranked> ranked = new ArrayList<>(cells.size());
+        for (Open open : cells) {
+            Cell cell = open.cell();
+            if (room.allows(cell.name())) {
+                long bits = scatter ? random.nextLong() : Placement.affinity(room.id(), cell.name());
+                double rank = -Math.log(((bits >>> 11) + 0.5) * 0x1p-53) / cell.weight();
+                ranked.add(new Ranked(open, cell.name().equals(preferredCell) && cell.weight() > 0 ? -1 : rank));
+            }
+        }
+        ranked.sort(Comparator.comparingDouble(Ranked::rank));
+        List<Route.Referral> referrals = new ArrayList<>(Route.MAX_CELLS);
+        for (Ranked each : ranked.subList(0, Math.min(ranked.size(), Route.MAX_CELLS))) {
+            referrals.add(new Route.Referral(
+                    each.open().cell().name(), some(each.open().doors(), random)));
+        }
+        return referrals;
+    }
+
+    /** Evenly spaced, because servers with neighbouring names tend to share a machine, or to be replaced together. */
+    private static List<Address> some(List<Address> doors, RandomGenerator random) {
+        int count = Math.min(doors.size(), Route.MAX_DOORS_PER_CELL);
+        int first = random.nextInt(doors.size());
+        List<Address> chosen = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            chosen.add(i / 2, doors.get((first + i * doors.size() / count) % doors.size()));
+        }
+        return chosen;
+    }
+}

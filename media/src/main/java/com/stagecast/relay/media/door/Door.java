@@ -1,0 +1,128 @@
+package com.stagecast.relay.media.door;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.roster.Peers;
+import com.stagecast.relay.media.roster.Placement;
+import com.stagecast.relay.protocol.door.Locate;
+import com.stagecast.relay.protocol.door.Route;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells clients where to go, from what its voice server knows anyway. It asks nobody, keeps nothing for a client, and
+ * does the same work however many rooms and listeners there are.
+ */
+public final class Door {
+    /** Anybody can ask, and the thread has audio to send, so a door answers 25,000 a second at most. */
+    private static final long COST_NS = Timing.SECOND / 25_000;
+
+    private static final long BURST_NS = 200 * Timing.MS;
+
+    private final Env env;
+    private final Catalog catalog;
+    private final String cell;
+    private final Peers peers;
+    private final RandomGenerator random; // Hints are no secret, and the environment's generator is costly.
+    private final Arrivals fromOutside = new Arrivals();
+    private final Arrivals toThisCell = new Arrivals();
+    private final Writer out = new Writer();
+    private final Counter answered;
+    private final Counter unanswered;
+    private @Nullable CellMap map;
+    private long spentUntilNs;
+
+    public Door(NodeContext context, Mesh mesh, Peers peers) {
+        env = context.env();
+        catalog = mesh.catalog();
+        cell = context.self().cell();
+        this.peers = peers;
+        random = new SplittableRandom(env.random().nextLong());
+        answered = env.counters().get("locates_total");
+        unanswered = env.counters().dropped("door_busy");
+        mesh.feed().watch(change -> map = change.touchesNodes() ? null : map);
+    }
+
+    /** Answers a {@code LOCATE} whose type and nonce have been read. */
+    public void onLocate(Address from, long nonce, Reader in) {
+        long now = env.nowNs();
+        if (spentUntilNs > now + BURST_NS) {
+            unanswered.increment();
+            return;
+        }
+        spentUntilNs = Math.max(spentUntilNs, now) + COST_NS;
+        route(Locate.read(in)).write(out, nonce);
+        env.send(from, out.array(), out.length());
+        answered.increment();
+    }
+
+    /** The answer to a question, for an edge that asks on behalf of a client of its own. */
+    public Route route(Locate locate) {
+        Room room = catalog.room(locate.room());
+        if (room == null) {
+            return new Route.Unknown(catalog.version() == 0 ? Reason.UNAVAILABLE : Reason.NO_SUCH_ROOM);
+        }
+        return locate.purpose() == Locate.Purpose.SPEAK
+                ? new Route.Brokers(broker(room, Lane.A), broker(room, Lane.B))
+                : seats(room, locate);
+    }
+
+    private Route.Seats seats(Room room, Locate locate) {
+        boolean referred = locate.step() == Locate.Step.REFERRED;
+        List<Route.Referral> referrals = referred ? List.of() : refer(room, locate);
+        Cell own = catalog.cell(cell);
+        if (own == null || !room.allows(cell)) {
+            return new Route.Seats(cell, Reason.WRONG_SERVER, List.of(), referrals);
+        }
+        if (own.drainByMs() != 0) {
+            return new Route.Seats(cell, Reason.DRAINING, List.of(), referrals);
+        }
+        boolean hasTicket = locate.purpose() == Locate.Purpose.RESUME && cell.equals(locate.preferredCell());
+        Placement placement = peers.placement(!hasTicket);
+
+        // A referred client asks two doors drawn from the whole cell, so each that we see stands for several more.
+        long rush = (long) toThisCell.recent(room.id(), env.nowNs()) * placement.size() / 2;
+        if (referred) {
+            toThisCell.add(room.id());
+        } else if (!referrals.isEmpty() && referrals.getFirst().cell().equals(cell)) {
+            rush = Math.max(rush, fromOutside.recent(room.id(), env.nowNs()));
+        }
+        long listeners = Math.max(rush, peers.listeners(room.id()));
+        List<Address> servers = placement.pick(room.id(), listeners, Route.MAX_SERVERS, random).stream()
+                .map(node -> node.addressOf(Role.VOICE))
+                .toList();
+        Reason refusal = !servers.isEmpty() ? null : placement.size() > 0 ? Reason.OVERLOADED : Reason.UNAVAILABLE;
+        return new Route.Seats(cell, refusal, servers, referrals);
+    }
+
+    /** A room stays in its first cell until this door sees it outgrow one server, here or at the threshold. */
+    private List<Route.Referral> refer(Room room, Locate locate) {
+        int seen = Math.max(fromOutside.recent(room.id(), env.nowNs()), peers.listeners(room.id()));
+        fromOutside.add(room.id());
+        if (map == null) {
+            map = new CellMap(catalog);
+        }
+        boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
+        return map.refer(room, locate.preferredCell(), scatter, random);
+    }
+
+    private @Nullable Address broker(Room room, Lane lane) {
+        Node broker = catalog.broker(room, lane);
+        return broker == null ? null : broker.addressOf(Role.BROKER);
+    }
+}

@@ -1,0 +1,49 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.wire.Reason;
+
+/** A voice server's hold on one seat, from the start of a join until it is released. */
+public final class Claim {
+    final Seat seat;
+    final Holder holder;
+    final long startedNs;
+    long generation;
+    State state;
+
+    private final Roster roster;
+
+    enum State {
+        COMMITTING,
+        SIGNING,
+        HELD,
+        RELEASED
+    }
+
+    /** Hears what becomes of a claim. It is never called from within its own call, or after the release. */
+    public interface Holder {
+        /** A join is in the directory's log, and may be acknowledged. */
+        void onCommitted(Receipt receipt);
+
+        /** A join has failed and may be tried again. The claim has been released. */
+        void onRefused(Reason reason);
+
+        /** The participant has joined again, here or elsewhere in the cell. The claim has been released. */
+        void onReplaced();
+    }
+
+    Claim(Roster roster, Seat seat, long generation, State state, Holder holder, long startedNs) {
+        this.roster = roster;
+        this.seat = seat;
+        this.generation = generation;
+        this.state = state;
+        this.holder = holder;
+        this.startedNs = startedNs;
+    }
+
+    /** Gives the seat up. Doing so again changes nothing. */
+    public void release() {
+        roster.release(this);
+    }
+}

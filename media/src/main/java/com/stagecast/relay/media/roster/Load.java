@@ -1,0 +1,34 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+
+/**
+ * What a voice server tells the others of its cell, whole and on a timer, so that a storm of joins adds no traffic.
+ *
+ * @param serving whether it has a catalog and a feed
+ * @param committing whether it reaches its directory
+ * @param crowds its listeners in each room that has many
+ */
+record Load(boolean serving, boolean committing, int seatsTaken, Long2IntMap crowds) {
+    /** As many as fit a datagram, with 8 bytes for a room and 3 for its count. */
+    static final int MAX_CROWDS = 100;
+
+    Writer write(Writer out) {
+        out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).varint(seatsTaken);
+        return out.list(
+                crowds.long2IntEntrySet(),
+                (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()));
+    }
+
+    static Load read(Reader in) {
+        Load load = new Load(in.bool(), in.bool(), in.count(), new Long2IntLinkedOpenHashMap());
+        for (int left = in.count(); left > 0; left--) {
+            load.crowds.put(in.varint(), in.count());
+        }
+        return load;
+    }
+}

@@ -1,0 +1,205 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
+import com.stagecast.relay.core.directory.DirectoryMessage.Committed;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the directory's record of this server's claims into line with the claims. It queues the seats that differ
+ * rather than their changes, so however long the directory is down, it holds no more than the seats that are taken now
+ * and those that the directory last heard of.
+ */
+final class Outbox {
+    private static final long HEARTBEAT_NS = 100 * Timing.MS;
+
+    /** Long enough that an election does not send joins to other cells. */
+    private static final long UNAVAILABLE_AFTER_NS = 2 * Timing.SECOND;
+
+    /** A part-filled batch waits this long after the one before, which keeps a stampede to few datagrams. */
+    private static final long BATCH_INTERVAL_NS = 5 * Timing.MS;
+
+    private static final long RESEND_NS = 150 * Timing.MS;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Seats seats;
+    private final SequencedSet<Seat> changed = new LinkedHashSet<>();
+    private final Set<Seat> told = new HashSet<>();
+    private final Deque<Batch> unanswered = new ArrayDeque<>();
+    private final Writer out = new Writer();
+    private @Nullable Link leader;
+    private long availableUntilNs;
+    private long nonce;
+    private long tenure;
+    private long lastNumber;
+    private long heartbeatAtNs;
+    private long batchAtNs;
+    private long resendAtNs;
+
+    /** The claims, and who hears what the directory makes of them. */
+    interface Seats {
+        Iterable<Seat> all();
+
+        /** The highest generation under which a seat is claimed, or 0. */
+        long generation(Seat seat);
+
+        /** See {@link Committed} for the verdict. */
+        void onVerdict(Seat.At asked, long verdict);
+
+        void onReplaced(Seat.At winner);
+    }
+
+    Outbox(Env env, Mesh mesh, Seats seats) {
+        this.env = env;
+        this.mesh = mesh;
+        this.seats = seats;
+        nonce = env.random().nextLong();
+    }
+
+    boolean isAvailable() {
+        return env.nowNs() < availableUntilNs;
+    }
+
+    void changed(Seat seat) {
+        if (seats.generation(seat) == 0 && !told.contains(seat)) {
+            changed.remove(seat);
+        } else {
+            changed.add(seat);
+        }
+    }
+
+    void onMessage(Link from, DirectoryMessage message) {
+        switch (message) {
+            case DirectoryMessage.Leading(long recorded) -> onLeading(from, recorded);
+            case DirectoryMessage.Opened opened
+            when opened.nonce() == nonce && tenure == 0 -> {
+                tenure = opened.tenure();
+                availableUntilNs = env.nowNs() + UNAVAILABLE_AFTER_NS;
+            }
+            case Committed committed when committed.tenure() == tenure -> onCommitted(committed);
+            case DirectoryMessage.Expired expired when expired.tenure() == tenure && tenure != 0 -> startOver();
+            case DirectoryMessage.Replaced(List<Seat.At> winners) -> winners.forEach(seats::onReplaced);
+            default -> env.counters().dropped("stale_directory_message").increment();
+        }
+    }
+
+    long onTick(long now) {
+        if (now >= heartbeatAtNs) {
+            heartbeatAtNs = now + HEARTBEAT_NS;
+            new DirectoryMessage.Heartbeat().write(out);
+            mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
+            env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
+            env.counters().get("directory_backlog").set(changed.size());
+        }
+        if (!unanswered.isEmpty() && now >= resendAtNs) {
+            resendAtNs = now + RESEND_NS;
+            unanswered.forEach(this::send);
+        }
+        if (now >= batchAtNs && maySend()) {
+            batchAtNs = now + BATCH_INTERVAL_NS;
+            while (maySend()) {
+                sendNew(takeChanged());
+            }
+        }
+        long next = Math.min(heartbeatAtNs, maySend() ? batchAtNs : Long.MAX_VALUE);
+        return unanswered.isEmpty() ? next : Math.min(next, resendAtNs);
+    }
+
+    private void onLeading(Link from, long recorded) {
+        if (leader != from) {
+            leader = from;
+            resendAtNs = 0;
+        }
+        if (tenure == 0) {
+            send(new DirectoryMessage.Open(nonce));
+        } else if (recorded == tenure) {
+            availableUntilNs = env.nowNs() + UNAVAILABLE_AFTER_NS;
+        } else if (unanswered.isEmpty()) {
+            sendNew(List.of()); // This may be a deposed leader's opinion, so have the log decide.
+        }
+    }
+
+    /** An answer that overtakes another is dropped, and comes again with the next resend. */
+    private void onCommitted(Committed answer) {
+        Batch batch = unanswered.peekFirst();
+        if (batch == null
+                || batch.number() != answer.number()
+                || batch.seats().size() != answer.verdicts().size()) {
+            return;
+        }
+        unanswered.removeFirst();
+        resendAtNs = env.nowNs() + RESEND_NS;
+        for (int i = 0; i < batch.seats().size(); i++) {
+            if (batch.seats().get(i).generation() != 0) {
+                seats.onVerdict(batch.seats().get(i), answer.verdicts().get(i));
+            }
+        }
+    }
+
+    /** The directory has given us up for dead, and forgotten our claims. */
+    private void startOver() {
+        env.counters().get("directory_tenures_lost_total").increment();
+        tenure = 0;
+        lastNumber = 0;
+        nonce = env.random().nextLong();
+        unanswered.clear();
+        told.clear();
+        changed.clear();
+        seats.all().forEach(changed::add);
+        send(new DirectoryMessage.Open(nonce));
+    }
+
+    private boolean maySend() {
+        return tenure != 0 && !changed.isEmpty() && unanswered.size() < DirectoryMessage.WINDOW;
+    }
+
+    private List<Seat.At> takeChanged() {
+        List<Seat.At> taken = new ArrayList<>();
+        int bytes = 0;
+        while (!changed.isEmpty()) {
+            bytes += DirectoryMessage.bytesOf(changed.getFirst());
+            if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
+                break;
+            }
+            Seat seat = changed.removeFirst();
+            long generation = seats.generation(seat);
+            if (generation == 0) {
+                told.remove(seat);
+            } else {
+                told.add(seat);
+            }
+            taken.add(seat.at(generation));
+        }
+        return taken;
+    }
+
+    private void sendNew(List<Seat.At> taken) {
+        if (unanswered.isEmpty()) {
+            resendAtNs = env.nowNs() + RESEND_NS;
+        }
+        unanswered.add(new Batch(tenure, ++lastNumber, taken));
+        send(unanswered.getLast());
+    }
+
+    private void send(DirectoryMessage message) {
+        if (leader != null) {
+            leader.send(message.write(out));
+        }
+    }
+}

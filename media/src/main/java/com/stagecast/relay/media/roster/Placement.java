@@ -1,0 +1,79 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.catalog.Node;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Picks servers of one cell for a listener. Each room ranks the servers in an order of its own, the same at every door,
+ * and uses as many from the top as its size calls for. Among those the pick is random, in proportion to free seats:
+ * sending everybody to the emptiest would swamp it before its next report.
+ */
+public final class Placement {
+    /** A room takes one more server for this many listeners. A server's feed costs it about as much as two of them. */
+    public static final int LISTENERS_PER_SERVER = 64;
+
+    static final Placement NONE = new Placement(List.of());
+
+    private static final long INDEX_MASK = 0xffff;
+
+    private final int live;
+    private final List<Server> withSeats;
+
+    record Server(Node node, int freeSeats) {}
+
+    Placement(List<Server> servers) {
+        live = servers.size();
+        withSeats = servers.stream().filter(server -> server.freeSeats() > 0).toList();
+    }
+
+    /** A room's liking for a server or a cell, which any two nodes agree on. */
+    public static long affinity(long room, String name) {
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(room) + name.hashCode());
+    }
+
+    /** How many servers there are, full ones included. */
+    public int size() {
+        return live;
+    }
+
+    /** Up to {@code count} servers with a free seat, best first, for a room with this many listeners in the cell. */
+    public List<Node> pick(long room, long listeners, int count, RandomGenerator random) {
+        long width = 1 + listeners / LISTENERS_PER_SERVER;
+        List<Server> left = width >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room);
+        List<Node> picked = new ArrayList<>(count);
+        for (; picked.size() < count && !left.isEmpty(); width--) {
+            int among = Math.clamp(width, 1, left.size());
+            picked.add(left.remove(draw(left.subList(0, among), random)).node());
+        }
+        return picked;
+    }
+
+    private List<Server> ranked(long room) {
+        long[] keys = new long[withSeats.size()];
+        Arrays.setAll(keys, i -> (affinity(room, withSeats.get(i).node().name()) & ~INDEX_MASK) | i);
+        Arrays.sort(keys);
+        List<Server> ranked = new ArrayList<>(keys.length);
+        for (long key : keys) {
+            ranked.add(withSeats.get((int) (key & INDEX_MASK)));
+        }
+        return ranked;
+    }
+
+    private static int draw(List<Server> servers, RandomGenerator random) {
+        long seats = 0;
+        for (Server server : servers) {
+            seats += server.freeSeats();
+        }
+        int index = -1;
+        for (long seat = random.nextLong(seats);
+                seat >= 0;
+                seat -= servers.get(index).freeSeats()) {
+            index++;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,240 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The seats that one voice server holds, which it keeps its cell's directory told of.
+ *
+ * <p>The server picks a join's generation: the time of the join in microseconds, or more if a receipt or the directory
+ * shows a higher one. The directory keeps the highest. So committing twice is the same as once, and a join that its
+ * client gave up on cannot, by landing late, unseat the attempt that followed it.
+ */
+public final class Roster {
+    /** Outlasts the election of a new leader, and leaves a refused client time to try another cell. */
+    private static final long JOIN_TIMEOUT_NS = 3 * Timing.SECOND;
+
+    private final Env env;
+    private final Identity identity;
+    private final Outbox outbox;
+    private final Peers peers;
+    private final Map<Seat, List<Claim>> claims = new LinkedHashMap<>();
+    private final SequencedSet<Claim> committing = new LinkedHashSet<>();
+    private List<Claim> toSign = new ArrayList<>();
+    private int signing;
+    private boolean feedAlive = true;
+
+    public Roster(NodeContext context, Mesh mesh) {
+        env = context.env();
+        identity = context.identity();
+        peers = new Peers(context, mesh);
+        outbox = new Outbox(env, mesh, new Outbox.Seats() {
+            @Override
+            public Iterable<Seat> all() {
+                return claims.keySet();
+            }
+
+            @Override
+            public long generation(Seat seat) {
+                return highestGeneration(seat);
+            }
+
+            @Override
+            public void onVerdict(Seat.At asked, long verdict) {
+                settle(asked, verdict);
+            }
+
+            @Override
+            public void onReplaced(Seat.At winner) {
+                yieldTo(winner);
+            }
+        });
+        mesh.on(Topic.DIRECTORY, (link, in) -> {
+            if (link.role() == Role.DIRECTORY) {
+                outbox.onMessage(link, DirectoryMessage.read(in));
+            } else if (link.role() == Role.VOICE) {
+                peers.onReport(link, in);
+            }
+        });
+    }
+
+    /** Starts to commit a new assignment. The holder hears how that ended within 3 seconds. */
+    public Claim join(long room, String participant, @Nullable Receipt shown, Claim.Holder holder) {
+        Seat seat = new Seat(room, participant);
+        long generation = Math.max(clock() + env.random().nextInt(1000), highestGeneration(seat) + 1);
+        // A receipt from the past, as nearly all are, changes nothing, and so is not worth its signature check.
+        if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
+            generation = shown.generation() + 1;
+        }
+        Claim claim = add(seat, generation, Claim.State.COMMITTING, holder);
+        committing.add(claim);
+        return claim;
+    }
+
+    /** Takes over an assignment that a ticket proves. It is good at once, and the directory is told when it can be. */
+    public Claim resume(long room, String participant, long generation, Claim.Holder holder) {
+        return add(new Seat(room, participant), generation, Claim.State.HELD, holder);
+    }
+
+    /** Whether the directory has had a leader lately, so that a join can expect to commit. */
+    public boolean isAvailable() {
+        return outbox.isAvailable();
+    }
+
+    /** How many joins are waiting for their receipts. */
+    public int joining() {
+        return committing.size() + toSign.size() + signing;
+    }
+
+    /** A server without a feed is offered to nobody. */
+    public void setFeedAlive(boolean alive) {
+        feedAlive = alive;
+    }
+
+    public Peers peers() {
+        return peers;
+    }
+
+    /** Sends what is due, and returns when to call again. */
+    public long onTick() {
+        long now = env.nowNs();
+        while (!committing.isEmpty() && now - committing.getFirst().startedNs >= JOIN_TIMEOUT_NS) {
+            refuse(committing.getFirst(), Reason.UNAVAILABLE, "timeout");
+        }
+        if (!toSign.isEmpty()) {
+            sign();
+        }
+        return Math.min(outbox.onTick(now), peers.onTick(now, feedAlive, outbox.isAvailable()));
+    }
+
+    void release(Claim claim) {
+        if (claim.state == Claim.State.RELEASED) {
+            return;
+        }
+        claim.state = Claim.State.RELEASED;
+        committing.remove(claim);
+        claims.computeIfPresent(claim.seat, (_, all) -> all.remove(claim) && all.isEmpty() ? null : all);
+        peers.count(claim.seat.room(), -1);
+        outbox.changed(claim.seat);
+    }
+
+    private Claim add(Seat seat, long generation, Claim.State state, Claim.Holder holder) {
+        Claim claim = new Claim(this, seat, generation, state, holder, env.nowNs());
+        claims.computeIfAbsent(seat, _ -> new ArrayList<>(1)).add(claim);
+        peers.count(seat.room(), 1);
+        outbox.changed(seat);
+        return claim;
+    }
+
+    private long clock() {
+        return Math.max(1, env.wallMs()) * 1000;
+    }
+
+    private boolean isGenuine(Receipt receipt, Seat seat) {
+        boolean genuine = receipt.room() == seat.room()
+                && receipt.generation() < Receipt.GENERATION_LIMIT / 2
+                && receipt.isFor(identity.trust(), seat.participant());
+        if (!genuine) {
+            env.counters().dropped("bad_receipt").increment();
+        }
+        return genuine;
+    }
+
+    private long highestGeneration(Seat seat) {
+        long highest = 0;
+        for (Claim claim : claims.getOrDefault(seat, List.of())) {
+            highest = Math.max(highest, claim.generation);
+        }
+        return highest;
+    }
+
+    private void settle(Seat.At asked, long verdict) {
+        if (verdict > asked.generation()) {
+            yieldTo(asked.seat().at(verdict));
+            return;
+        }
+        for (Claim claim : List.copyOf(claims.getOrDefault(asked.seat(), List.of()))) {
+            if (claim.state == Claim.State.COMMITTING && claim.generation == asked.generation()) {
+                if (verdict == DirectoryMessage.Committed.FULL) {
+                    refuse(claim, Reason.OVERLOADED, "directory_full");
+                } else {
+                    committing.remove(claim);
+                    claim.state = Claim.State.SIGNING;
+                    toSign.add(claim);
+                }
+            }
+        }
+        if (verdict == 0) {
+            yieldTo(asked);
+        }
+    }
+
+    /** Ends the claims on a seat that are below a committed generation. */
+    private void yieldTo(Seat.At winner) {
+        for (Claim claim : List.copyOf(claims.getOrDefault(winner.seat(), List.of()))) {
+            if (claim.generation >= winner.generation() || claim.state == Claim.State.RELEASED) {
+                continue;
+            }
+            if (claim.state == Claim.State.HELD) {
+                release(claim);
+                env.counters().get("seats_replaced_total").increment();
+                claim.holder.onReplaced();
+            } else if (claim.state == Claim.State.COMMITTING && isFromAFasterClock(winner, claim)) {
+                claim.generation = winner.generation() + 1;
+                outbox.changed(claim.seat);
+            } else {
+                refuse(claim, Reason.UNAVAILABLE, "overtaken"); // A client that is still there retries, and wins.
+            }
+        }
+    }
+
+    /** A generation that lies in our future is no sign that its join came after this one. */
+    private boolean isFromAFasterClock(Seat.At winner, Claim claim) {
+        return winner.generation() > clock() + 1000 && highestGeneration(claim.seat) < winner.generation();
+    }
+
+    private void refuse(Claim claim, Reason reason, String cause) {
+        release(claim);
+        env.counters().get("commits_failed_total:" + cause).increment();
+        claim.holder.onRefused(reason);
+    }
+
+    private void sign() {
+        List<Claim> batch = toSign;
+        toSign = new ArrayList<>();
+        signing += batch.size();
+        List<Seat.At> seats =
+                batch.stream().map(claim -> claim.seat.at(claim.generation)).toList();
+        env.offload(() -> seats.stream().map(this::receipt).toList(), receipts -> {
+            signing -= batch.size();
+            env.counters().get("commits_total").add(batch.size());
+            for (int i = 0; i < batch.size(); i++) {
+                Claim claim = batch.get(i);
+                if (claim.state == Claim.State.SIGNING) {
+                    claim.state = Claim.State.HELD;
+                    claim.holder.onCommitted(receipts.get(i));
+                }
+            }
+        });
+    }
+
+    private Receipt receipt(Seat.At held) {
+        return Receipt.sign(identity, held.seat().room(), held.seat().participant(), held.generation());
+    }
+}

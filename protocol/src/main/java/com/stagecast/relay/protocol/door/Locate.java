@@ -1,0 +1,50 @@
+package com.stagecast.relay.protocol.door;
+
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/**
+ * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
+ *
+ * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | zeros, to 400 bytes</pre>
+ *
+ * @param preferredCell empty to leave the choice to the door
+ */
+public record Locate(Purpose purpose, Step step, String room, String preferredCell) {
+    public static final int BYTES = 400;
+
+    /** What the client is looking for. */
+    public enum Purpose {
+        /** A seat, for which the cell's directory must be up. */
+        JOIN,
+        /** A server that takes its ticket, which needs no directory. */
+        RESUME,
+        /** The room's brokers. */
+        SPEAK
+    }
+
+    /** How the client came to this door. */
+    public enum Step {
+        FIRST,
+        /** The cells that it was given did not take it, so any cell will do. */
+        AGAIN,
+        /** Another door named this one. */
+        REFERRED
+    }
+
+    public Writer write(Writer out, long nonce) {
+        out.clear().u8(Datagram.LOCATE).u64(nonce).u8(Datagram.VERSION);
+        return out.choice(purpose).choice(step).text(room).text(preferredCell).padTo(BYTES);
+    }
+
+    /** Reads one past its type and nonce. Later versions may add fields in place of the padding. */
+    public static Locate read(Reader in) {
+        if (in.limit() < BYTES) {
+            throw new MalformedException("a locate is not padded");
+        }
+        in.u8();
+        return new Locate(in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text());
+    }
+}

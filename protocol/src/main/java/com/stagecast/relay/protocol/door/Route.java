@@ -1,0 +1,109 @@
+package com.stagecast.relay.protocol.door;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A door's answer to a {@link Locate}. It is only a hint, and unsigned: the handshake that follows proves the node.
+ *
+ * <pre>ROUTE | nonce (8) | version | kind | the fields of that kind</pre>
+ */
+public sealed interface Route {
+    int MAX_SERVERS = 3;
+    int MAX_CELLS = 6;
+    int MAX_DOORS_PER_CELL = 4;
+
+    /** A cell that may have a seat, and some of its voice servers to ask. */
+    record Referral(String cell, List<Address> doors) {}
+
+    /**
+     * For a listener. A door speaks for its own cell only, since it cannot see into the others.
+     *
+     * @param servers live servers of the door's cell with a seat, best first; empty if there is a refusal
+     * @param referrals the cells to try, in order, which may include the door's own
+     */
+    record Seats(String cell, @Nullable Reason refusal, List<Address> servers, List<Referral> referrals)
+            implements Route {}
+
+    /** For a speaker. A lane's broker is null while its slot is vacant. */
+    record Brokers(@Nullable Address laneA, @Nullable Address laneB) implements Route {}
+
+    /** The door does not know the room, or has no catalog yet. */
+    record Unknown(Reason reason) implements Route {}
+
+    /** Leaves off the last referrals if they would make it longer than a {@link Locate}. */
+    default Writer write(Writer out, long nonce) {
+        out.clear().u8(Datagram.ROUTE).u64(nonce).u8(Datagram.VERSION);
+        if (this instanceof Seats seats) {
+            writeSeats(out.u8(1), seats);
+        } else if (this instanceof Brokers brokers) {
+            writeOptional(out.u8(2), brokers.laneA());
+            writeOptional(out, brokers.laneB());
+        } else if (this instanceof Unknown unknown) {
+            out.u8(3).choice(unknown.reason());
+        }
+        return out;
+    }
+
+    /** Reads one past its type and nonce. */
+    static Route read(Reader in) {
+        in.u8();
+        return switch (in.u8()) {
+            case 1 -> readSeats(in);
+            case 2 -> new Brokers(in.bool() ? in.address() : null, in.bool() ? in.address() : null);
+            case 3 -> new Unknown(in.choice(Reason.values()));
+            default -> throw new MalformedException("unknown kind of route");
+        };
+    }
+
+    private static void writeSeats(Writer out, Seats seats) {
+        out.text(seats.cell()).list(seats.servers(), Writer::address);
+        if (seats.refusal() != null) {
+            out.choice(seats.refusal());
+        }
+        int countAt = out.reserve(1);
+        int count = 0;
+        for (Referral referral : seats.referrals()) {
+            int before = out.length();
+            if (out.text(referral.cell())
+                            .list(referral.doors(), Writer::address)
+                            .length()
+                    > Locate.BYTES) {
+                out.truncate(before);
+                break;
+            }
+            count++;
+        }
+        out.array()[countAt] = (byte) count;
+    }
+
+    private static Seats readSeats(Reader in) {
+        String cell = in.text();
+        List<Address> servers = atMost(MAX_SERVERS, in.list(Reader::address));
+        Reason refusal = servers.isEmpty() ? in.choice(Reason.values()) : null;
+        List<Referral> referrals =
+                in.list(each -> new Referral(each.text(), atMost(MAX_DOORS_PER_CELL, each.list(Reader::address))));
+        return new Seats(cell, refusal, servers, atMost(MAX_CELLS, referrals));
+    }
+
+    /** A lying door must not be able to turn a client on many addresses. */
+    private static <T> List<T> atMost(int limit, List<T> hints) {
+        if (hints.size() > limit) {
+            throw new MalformedException("a route has too many hints");
+        }
+        return hints;
+    }
+
+    private static void writeOptional(Writer out, @Nullable Address address) {
+        out.bool(address != null);
+        if (address != null) {
+            out.address(address);
+        }
+    }
+}

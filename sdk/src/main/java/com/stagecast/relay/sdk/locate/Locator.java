@@ -1,0 +1,226 @@
+package com.stagecast.relay.sdk.locate;
+
+import com.stagecast.relay.protocol.door.Locate;
+import com.stagecast.relay.protocol.door.Route;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sdk.Relay;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the way into a room, for the listener or speaker that embeds it. It asks a door which cells to try, and then a
+ * door of the best cell which of its servers have a seat. A search goes on, with growing and scattered pauses, until it
+ * finds something or is stopped. No single door is believed when it says no, and each attempt starts at another.
+ */
+public final class Locator {
+    private static final long FIRST_ROUND_NS = 80 * Timing.MS;
+    private static final long SHORTEST_ROUND_NS = 60 * Timing.MS;
+    private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
+    private static final int ROUNDS_AT_DOORS = 5;
+    private static final int ROUNDS_AT_CELLS = 4;
+    private static final long FIRST_PAUSE_NS = 200 * Timing.MS;
+    private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
+    private static final long AVOID_FOR_NS = 15 * Timing.SECOND;
+
+    private final Env env;
+    private final Relay relay;
+    private final String room;
+    private final Events events;
+    private List<Address> learnedDoors = List.of();
+    private int nextDoor;
+    private String avoidedCell = "";
+    private long avoidUntilNs;
+
+    private Locate.@Nullable Purpose purpose;
+    private String preferredCell = "";
+    private int failures;
+    private @Nullable Attempt attempt;
+    private long dueNs = Long.MAX_VALUE;
+
+    /** What a search finds. It has ended by the time that it reports servers or brokers. */
+    public interface Events {
+        /** Voice servers of one cell that had a seat a moment ago, best first. */
+        default void onServers(String cell, List<Address> servers) {}
+
+        /** The room's brokers. One is null while its lane has none. */
+        default void onBrokers(@Nullable Address laneA, @Nullable Address laneB) {}
+
+        /** An attempt has failed, and another will follow. The reason is null if no door answered at all. */
+        default void onDelayed(@Nullable Reason reason) {}
+    }
+
+    private static final class Attempt {
+        final long nonce;
+        final long startedNs;
+        long roundNs = FIRST_ROUND_NS;
+        int rounds;
+
+        @Nullable
+        Reason refusal;
+
+        @Nullable
+        Shortlist shortlist;
+
+        Attempt(long nonce, long startedNs) {
+            this.nonce = nonce;
+            this.startedNs = startedNs;
+        }
+    }
+
+    public Locator(Env env, Relay relay, String room, Events events) {
+        this.env = env;
+        this.relay = relay;
+        this.room = room;
+        this.events = events;
+        nextDoor = env.random().nextInt(relay.doors().size());
+    }
+
+    /** Looks for a seat: in the preferred cell, unless that is empty or has none. */
+    public void findServers(String preferredCell) {
+        start(Locate.Purpose.JOIN, preferredCell);
+    }
+
+    /** Looks for a server that takes a cell's ticket, even with its directory down. Failing that, for any other. */
+    public void findServersForTicket(String cell) {
+        start(Locate.Purpose.RESUME, cell);
+    }
+
+    public void findBrokers() {
+        start(Locate.Purpose.SPEAK, "");
+    }
+
+    /** For a while, tries this cell last, whatever it says of itself. */
+    public void avoid(String cell) {
+        avoidedCell = cell;
+        avoidUntilNs = env.nowNs() + AVOID_FOR_NS;
+    }
+
+    public void stop() {
+        purpose = null;
+        attempt = null;
+        dueNs = Long.MAX_VALUE;
+    }
+
+    /** Takes a datagram whose type and nonce have been read, and ignores any that is not for the current attempt. */
+    public void onDatagram(int type, long nonce, Reader in) {
+        Attempt current = attempt;
+        if (type != Datagram.ROUTE || current == null || nonce != current.nonce) {
+            return;
+        }
+        Route route = Route.read(in);
+        if (route instanceof Route.Unknown unknown) {
+            current.refusal = current.refusal == Reason.NO_SUCH_ROOM ? current.refusal : unknown.reason();
+        } else if (route instanceof Route.Seats seats && purpose != Locate.Purpose.SPEAK) {
+            onSeats(current, seats);
+        } else if (route instanceof Route.Brokers brokers && purpose == Locate.Purpose.SPEAK) {
+            stop();
+            events.onBrokers(brokers.laneA(), brokers.laneB());
+        }
+    }
+
+    /** Sends what is due, and returns when to call again. */
+    public long onTick() {
+        if (dueNs != Long.MAX_VALUE && env.nowNs() >= dueNs) {
+            if (attempt == null) {
+                attempt = new Attempt(env.random().nextLong(), env.nowNs());
+            }
+            nextRound(attempt);
+        }
+        return dueNs;
+    }
+
+    private void start(Locate.Purpose newPurpose, String cell) {
+        purpose = newPurpose;
+        preferredCell = cell;
+        failures = 0;
+        attempt = null;
+        dueNs = env.nowNs();
+    }
+
+    private void nextRound(Attempt current) {
+        Shortlist shortlist = current.shortlist;
+        if (current.rounds == (shortlist == null ? ROUNDS_AT_DOORS : ROUNDS_AT_CELLS)) {
+            fail(shortlist == null ? current.refusal : shortlist.refusal());
+            return;
+        }
+        current.rounds++;
+        dueNs = env.nowNs() + current.roundNs;
+        if (shortlist == null) {
+            askDoors(current);
+            current.roundNs = current.roundNs * 3 / 2;
+        } else {
+            shortlist.nextRound();
+            advance(current, shortlist);
+        }
+    }
+
+    /** One door, then two more, then three. Those that earlier answers named join in, in case the URL's are gone. */
+    private void askDoors(Attempt current) {
+        Locate.Step step = failures == 0 ? Locate.Step.FIRST : Locate.Step.AGAIN;
+        List<Address> doors = relay.doors();
+        for (int left = Math.min(current.rounds, doors.size()); left > 0; left--) {
+            nextDoor = (nextDoor + 1) % doors.size();
+            ask(current, doors.get(nextDoor), step);
+        }
+        for (int left = learnedDoors.isEmpty() ? 0 : current.rounds - 1; left > 0; left--) {
+            ask(current, learnedDoors.get(env.random().nextInt(learnedDoors.size())), step);
+        }
+    }
+
+    private void onSeats(Attempt current, Route.Seats seats) {
+        if (current.shortlist == null) {
+            long now = env.nowNs();
+            current.shortlist = new Shortlist(avoidedLast(seats.referrals()));
+            current.rounds = 1;
+            current.roundNs = Math.min(LONGEST_ROUND_NS, SHORTEST_ROUND_NS + (now - current.startedNs) * 3 / 2);
+            dueNs = now + current.roundNs;
+            learnedDoors = seats.referrals().stream()
+                    .flatMap(referral -> referral.doors().stream().limit(2))
+                    .toList();
+        }
+        current.shortlist.onAnswer(seats);
+        advance(current, current.shortlist);
+    }
+
+    private void advance(Attempt current, Shortlist shortlist) {
+        Route.Seats choice = shortlist.choice();
+        if (choice != null) {
+            stop();
+            events.onServers(choice.cell(), choice.servers());
+        } else if (shortlist.allRefused()) {
+            fail(shortlist.refusal());
+        } else {
+            shortlist.ask(door -> ask(current, door, Locate.Step.REFERRED));
+        }
+    }
+
+    private List<Route.Referral> avoidedLast(List<Route.Referral> referrals) {
+        List<Route.Referral> ordered = new ArrayList<>(referrals);
+        if (env.nowNs() < avoidUntilNs) {
+            ordered.sort((a, b) ->
+                    Boolean.compare(a.cell().equals(avoidedCell), b.cell().equals(avoidedCell)));
+        }
+        return ordered;
+    }
+
+    private void fail(@Nullable Reason reason) {
+        long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures++, 8));
+        attempt = null;
+        dueNs = env.nowNs() + env.random().nextLong(pauseNs / 4, pauseNs);
+        events.onDelayed(reason);
+    }
+
+    private void ask(Attempt current, Address door, Locate.Step step) {
+        if (purpose != null) {
+            Writer out = new Locate(purpose, step, room, preferredCell).write(new Writer(), current.nonce);
+            env.send(door, out.array(), out.length());
+        }
+    }
+}

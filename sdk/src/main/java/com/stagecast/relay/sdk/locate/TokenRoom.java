@@ -1,0 +1,55 @@
+package com.stagecast.relay.sdk.locate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.protocol.name.Names;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the {@code room} claim of a JWT, so that an application need not be given a JSON library for one string. It
+ * checks nothing: the server reads the token properly, and the room only decides whom the client asks.
+ */
+public final class TokenRoom {
+    /** A JSON string, with its colon if it is a key, or a bracket. */
+    private static final Pattern PART = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"(\\s*:)?|[\\[\\]{},]");
+
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/])|.)");
+
+    private TokenRoom() {}
+
+    /** Throws {@link IllegalArgumentException}, with the cause, if the token names no room. */
+    public static String of(String token) {
+        Matcher part = PART.matcher(claims(token));
+        int depth = 0;
+        boolean isRoom = false;
+        while (part.find()) {
+            String text = part.group(1);
+            if (text == null) {
+                depth += "{[".contains(part.group()) ? 1 : "}]".contains(part.group()) ? -1 : 0;
+            } else if (isRoom) {
+                return Names.room(unescape(text));
+            }
+            isRoom = depth == 1 && part.group(2) != null && unescape(text).equals("room");
+        }
+        throw new IllegalArgumentException("the token has no 'room'");
+    }
+
+    private static String claims(String token) {
+        String[] parts = token.split("\\.", -1);
+        if (parts.length != 3 || !parts[1].matches("[A-Za-z0-9_-]+") || parts[1].length() % 4 == 1) {
+            throw new IllegalArgumentException("the token is not a signed JWT");
+        }
+        return new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8);
+    }
+
+    /** The other escapes stand for control characters, which no name may hold, so any one of those will do. */
+    private static String unescape(String text) {
+        return ESCAPE.matcher(text)
+                .replaceAll(escape -> Matcher.quoteReplacement(
+                        escape.group(1) != null
+                                ? String.valueOf((char) Integer.parseInt(escape.group(1), 16))
+                                : escape.group(2) != null ? escape.group(2) : "\n"));
+    }
+}
