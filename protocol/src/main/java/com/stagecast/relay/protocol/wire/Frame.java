@@ -27,8 +27,22 @@ public record Frame(
     /** Leaves room in one datagram for the longest headers of any hop. */
     public static final int MAX_PAYLOAD_BYTES = 1100;
 
+    /** The longest that Opus allows. */
+    public static final int MAX_DURATION_US = 120_000;
+
     private static final int LANE_B = 1;
     private static final int STARTS_TAKE = 2;
+
+    /** Refuses, by name, a packet that no frame can carry. Nothing is ever cut to fit. */
+    public static void checkFits(byte[] payload, int durationUs) {
+        if (payload.length > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException("a packet of " + payload.length + " bytes is over the limit of "
+                    + MAX_PAYLOAD_BYTES + "; use a lower bit rate or shorter packets");
+        }
+        if (durationUs <= 0 || durationUs > MAX_DURATION_US) {
+            throw new IllegalArgumentException("a packet must last from 1 to " + MAX_DURATION_US + " microseconds, not " + durationUs);
+        }
+    }
 
     /** Whether this frame comes after the given place in the room's order. */
     public boolean isAfter(long otherGrant, long otherSequence) {
@@ -68,8 +82,8 @@ public record Frame(
                 (flags & LANE_B) != 0 ? Lane.B : Lane.A,
                 in.varint(),
                 in.bytes());
-        if (frame.payload.length > MAX_PAYLOAD_BYTES) {
-            throw new MalformedException("a frame is over " + MAX_PAYLOAD_BYTES + " bytes");
+        if (frame.payload.length > MAX_PAYLOAD_BYTES || frame.durationUs > MAX_DURATION_US) {
+            throw new MalformedException("a frame is too large or too long");
         }
         return frame;
     }

@@ -1,0 +1,48 @@
+package com.stagecast.relay.sdk;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.run.ClientLoop;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.io.IOException;
+
+/**
+ * Speaks in a room. It connects at once, stays connected by itself, and is heard whenever the application's backend
+ * has granted its participant the floor. Any thread may call it.
+ */
+public final class Speaker implements AutoCloseable {
+    private final ClientLoop<SpeakerMachine> loop;
+
+    private Speaker(ClientLoop<SpeakerMachine> loop) {
+        this.loop = loop;
+    }
+
+    /** Starts connecting to the room that a speaker's token names. */
+    public static Speaker connect(String url, String token, SpeakerEvents events) throws IOException {
+        Relay relay = Relay.resolve(url);
+        return new Speaker(new ClientLoop<>(
+                "stagecast-speaker", env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, events)));
+    }
+
+    /** Sends a packet that was captured just now. Without the floor it is dropped. */
+    public void send(byte[] packet, int durationUs) {
+        send(packet, durationUs, System.nanoTime());
+    }
+
+    /**
+     * Sends a packet that was captured at a reading of {@link System#nanoTime()}. Its 400 ms count from then.
+     *
+     * @throws IllegalArgumentException if the packet is over {@link Frame#MAX_PAYLOAD_BYTES}
+     */
+    public void send(byte[] packet, int durationUs, long capturedAtNanoTime) {
+        Frame.checkFits(packet, durationUs);
+        byte[] copy = packet.clone();
+        loop.post(() -> loop.machine().send(copy, durationUs, ClientLoop.fromNanoTime(capturedAtNanoTime)));
+    }
+
+    @Override
+    public void close() {
+        loop.stopAfter(() -> loop.machine().close());
+    }
+}

@@ -1,0 +1,136 @@
+package com.stagecast.relay.sdk.run;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Runs one client's machine on a daemon thread, with a UDP socket of its own. */
+public final class ClientLoop<M extends Machine> implements Env {
+    private static final int DATAGRAMS_PER_TICK = 256;
+    private static final long ORIGIN_NS = System.nanoTime() - 1000 * Timing.SECOND;
+
+    private final SecureRandom random = new SecureRandom();
+    private final Counters counters = new Counters();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Selector selector;
+    private final DatagramChannel channel;
+    private final M machine;
+    private final Thread thread;
+    private volatile boolean stopped;
+
+    /** Builds the machine on the caller's thread, so that bad arguments are thrown there, and starts it. */
+    public ClientLoop(String name, Function<Env, M> build) throws IOException {
+        machine = build.apply(this);
+        selector = Selector.open();
+        channel = DatagramChannel.open();
+        channel.bind(null).configureBlocking(false).register(selector, SelectionKey.OP_READ);
+        thread = new Thread(this::run, name);
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Use it only on the loop's thread: in a posted task, or in one of its events. */
+    public M machine() {
+        return machine;
+    }
+
+    /** Runs a last task and ends the thread. From any other thread, it waits for that. */
+    public void stopAfter(Runnable last) {
+        post(() -> {
+            stopped = true;
+            last.run();
+        });
+        if (!Thread.currentThread().equals(thread)) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** Restates a reading of {@link System#nanoTime()} on the clock of {@link #nowNs()}. */
+    public static long fromNanoTime(long nanoTime) {
+        return nanoTime - ORIGIN_NS;
+    }
+
+    @Override
+    public long nowNs() {
+        return fromNanoTime(System.nanoTime());
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        try {
+            channel.send(ByteBuffer.wrap(datagram, 0, length), to.toSocketAddress());
+        } catch (IOException | IllegalArgumentException e) {
+            counters.dropped("no_route").increment(); // a phone between networks, or IPv6 on a host without it
+        }
+    }
+
+    @Override
+    public void post(Runnable task) {
+        if (!stopped) {
+            tasks.add(task);
+            selector.wakeup();
+        }
+    }
+
+    @Override
+    public Counters counters() {
+        return counters;
+    }
+
+    private void run() {
+        ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
+        Reader reader = new Reader(buffer.array());
+        try (selector;
+                channel) {
+            while (!stopped) {
+                long waitNs = Math.min(machine.onTick(), nowNs() + Timing.SECOND) - nowNs();
+                selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
+                selector.selectedKeys().clear();
+                SocketAddress from;
+                for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
+                    machine.onDatagram(
+                            Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
+                    buffer.clear();
+                }
+                for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                    task.run();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("the client's socket failed", e);
+        } finally {
+            stopped = true;
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package com.stagecast.relay.sdk.speak;
+
+import com.stagecast.relay.protocol.wire.Reason;
+
+/** What a speaker tells its application, on the speaker's thread. */
+public interface SpeakerEvents {
+    /** The floor is now held under this grant, or, with 0, is no longer held. */
+    default void onFloor(long grant) {}
+
+    /** How many of the two lanes are connected. With none, the speaker keeps trying. */
+    default void onLanes(int connected) {}
+
+    /** The speaker has stopped for good. */
+    default void onEnded(Reason reason) {}
+}

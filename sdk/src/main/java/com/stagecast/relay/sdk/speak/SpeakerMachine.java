@@ -1,0 +1,247 @@
+package com.stagecast.relay.sdk.speak;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.time.SleepWatch;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sdk.Relay;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A speaker. It connects to both of its room's brokers, with or without the floor, learns from them when it holds the
+ * floor and when a broker has been replaced, and sends every frame to both.
+ */
+public final class SpeakerMachine implements Machine {
+    private static final long PING_INTERVAL_NS = 200 * Timing.MS;
+
+    /** While another source is live, a yielding one asks this often whether it has died. */
+    private static final long WAITING_PING_INTERVAL_NS = 40 * Timing.MS;
+
+    /** The last frame before a silence has no successor to repeat it, so it is sent again on its own. */
+    private static final int TAIL_REPEATS = 2;
+
+    private static final long TAIL_INTERVAL_NS = 15 * Timing.MS;
+
+    /** A refusal may come from a broker whose catalog is behind, so it is final only when it has stood this long. */
+    private static final long REFUSAL_STANDS_NS = 1500 * Timing.MS;
+
+    private final Env env;
+    private final SpeakerEvents events;
+    private final BrokerSearch search;
+    private final List<BrokerLine> lines;
+    private final SleepWatch sleep;
+    private final Take take;
+    private final RecentFrames recent = new RecentFrames();
+    private final Writer out = new Writer();
+    private byte[] pass = new byte[0];
+    private long version;
+    private long grant;
+    private long base;
+    private long highest;
+    private boolean waiting;
+    private long toldGrant;
+    private int toldLanes;
+    private long wokeNs;
+    private long vouchedFromNs = Long.MIN_VALUE;
+    private long pingAtNs;
+    private long tailAtNs;
+    private int tailsLeft;
+    private @Nullable Reason refusal;
+    private long refusedNs;
+    private boolean ended;
+
+    /** Throws {@link IllegalArgumentException} for a token that names no room. */
+    public SpeakerMachine(Env env, Relay relay, String token, SpeakerOptions options, SpeakerEvents events) {
+        this.env = env;
+        this.events = events;
+        long source = options.source() != 0 ? options.source() : env.random().nextLong();
+        lines = List.of(
+                new BrokerLine(env, relay.trust(), () -> hello(token, source, options)),
+                new BrokerLine(env, relay.trust(), () -> hello(token, source, options)));
+        search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
+        sleep = new SleepWatch(env);
+        take = new Take(options.firstCount());
+        wokeNs = Long.MIN_VALUE;
+    }
+
+    /** The grant that frames are sent under, or 0 without the floor. */
+    public long grant() {
+        return waiting || ended ? 0 : grant;
+    }
+
+    /** The highest count that a broker has admitted from this source or a twin of it; negative if there is none. */
+    public long newestCount() {
+        return base == 0 ? -1 : highest - base;
+    }
+
+    /**
+     * Sends the next frame.
+     *
+     * @param captureNs when it was captured, on {@link Env#nowNs()}
+     * @return the frame as it was numbered, or null if it was not sent, for want of the floor
+     * @throws IllegalArgumentException if the payload is over {@link Frame#MAX_PAYLOAD_BYTES}
+     */
+    public @Nullable Frame send(byte[] payload, int durationUs, long captureNs) {
+        return send(take.nextCount(), take.mediaUs(captureNs), payload, durationUs, captureNs);
+    }
+
+    /** Sends a frame that already has a count and a place on a timeline, as an RTP packet does. */
+    public @Nullable Frame send(long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
+        Frame.checkFits(payload, durationUs);
+        watchForSleep();
+        if (grant() == 0 || captureNs < vouchedFromNs) {
+            return null;
+        }
+        Frame frame = take.frame(grant, base, count, mediaUs, payload, durationUs, captureNs);
+        recent.add(frame, env.nowNs());
+        recent.sendNewest(this::sendToBoth);
+        tailsLeft = TAIL_REPEATS;
+        tailAtNs = env.nowNs() + durationUs * 1000L + TAIL_INTERVAL_NS;
+        return frame;
+    }
+
+    /** Says goodbye to the brokers. The floor stays with the participant until the API takes it away. */
+    public void close() {
+        if (!ended) {
+            ended = true;
+            sendToBoth(SpeakMessage.GOODBYE.start(out));
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        if (ended) {
+            return;
+        }
+        try {
+            int type = datagram.u8();
+            long id = datagram.u64();
+            for (BrokerLine line : lines) {
+                if (line.owns(id)) {
+                    onMessage(line, line.open(type, id, datagram));
+                    return;
+                }
+            }
+            search.onDatagram(type, id, datagram);
+        } catch (MalformedException e) {
+            env.counters().dropped("malformed").increment();
+        }
+    }
+
+    @Override
+    public long onTick() {
+        if (ended) {
+            return Long.MAX_VALUE;
+        }
+        long now = env.nowNs();
+        watchForSleep();
+        if (now >= pingAtNs) {
+            pingAtNs = now + (waiting && grant != 0 ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
+            sendToBoth(new SpeakMessage.Ping(base).write(out));
+        }
+        if (tailsLeft > 0 && now >= tailAtNs) {
+            tailsLeft--;
+            tailAtNs = now + TAIL_INTERVAL_NS;
+            recent.sendNewest(this::sendToBoth);
+        }
+        int connected = (lines.get(0).isUp() ? 1 : 0) + (lines.get(1).isUp() ? 1 : 0);
+        if (connected != toldLanes) {
+            toldLanes = connected;
+            events.onLanes(connected);
+        }
+        if (refusal != null && connected == 0 && now - refusedNs > REFUSAL_STANDS_NS) {
+            end(refusal);
+        }
+        long next = Math.min(pingAtNs, tailsLeft > 0 ? tailAtNs : Long.MAX_VALUE);
+        next = Math.min(next, search.onTick(connected == 0));
+        return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
+    }
+
+    private SpeakMessage.Hello hello(String token, long source, SpeakerOptions options) {
+        return new SpeakMessage.Hello(token, pass, source, options.yields(), base);
+    }
+
+    private void onMessage(BrokerLine line, @Nullable Reader in) {
+        if (in == null) {
+            return;
+        }
+        switch (in.choice(SpeakMessage.values())) {
+            case STATUS -> onStatus(line, SpeakMessage.Status.read(in));
+            case MISSING -> recent.resend(in.varint(), in.varint(), line::send);
+            case REFUSED -> {
+                line.onRefused();
+                onRefused(in.choice(Reason.values()));
+            }
+            default -> throw new MalformedException("not a message from a broker");
+        }
+    }
+
+    private void onStatus(BrokerLine line, SpeakMessage.Status status) {
+        // Once a broker has read our clock again, it would take a frame from before a sleep for a fresh one.
+        watchForSleep();
+        vouchedFromNs = wokeNs;
+        recent.forgetCapturedBefore(vouchedFromNs);
+        line.send(SpeakMessage.CLOCK.start(out).u64(status.askedNs()).varint(env.nowNs() / 1000));
+
+        refusal = null;
+        pass = status.pass();
+        waiting = status.base() == 0;
+        highest = Math.max(highest, status.highest());
+        if (status.base() > base) {
+            base = status.base();
+            pingAtNs = 0; // the other broker must hear of it
+        }
+        if (status.version() >= version) {
+            version = status.version();
+            grant = status.grant();
+            pointAt(status.brokerA(), status.brokerB());
+        }
+        if (grant() != toldGrant) {
+            toldGrant = grant();
+            events.onFloor(toldGrant);
+        }
+    }
+
+    private void pointAt(@Nullable Address brokerA, @Nullable Address brokerB) {
+        if (brokerA != null) {
+            lines.get(0).pointAt(brokerA);
+        }
+        if (brokerB != null) {
+            lines.get(1).pointAt(brokerB);
+        }
+    }
+
+    private void onRefused(Reason reason) {
+        if (reason == Reason.ROOM_ENDED || reason == Reason.REMOVED) {
+            end(reason);
+        } else if (reason != Reason.UNAVAILABLE && reason != Reason.OVERLOADED) {
+            refusedNs = refusal == null ? env.nowNs() : refusedNs;
+            refusal = reason;
+        }
+    }
+
+    private void watchForSleep() {
+        if (sleep.mayHaveSlept()) {
+            wokeNs = env.nowNs();
+            pingAtNs = 0;
+        }
+    }
+
+    private void sendToBoth(Writer message) {
+        lines.get(0).send(message);
+        lines.get(1).send(message);
+    }
+
+    private void end(Reason reason) {
+        close();
+        events.onEnded(reason);
+    }
+}
