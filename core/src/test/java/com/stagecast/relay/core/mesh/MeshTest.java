@@ -1,0 +1,199 @@
+package com.stagecast.relay.core.mesh;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.token.Tokens;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.Certificate;
+import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MeshTest {
+    private static final Node REGISTRY = node(1, Role.REGISTRY, "");
+    private static final Node BROKER = node(2, Role.BROKER, "");
+    private static final Node BRIDGE = node(3, Role.BRIDGE, "one");
+    private static final Node DIRECTORY = node(4, Role.DIRECTORY, "one");
+    private static final Node VOICE = node(5, Role.VOICE, "one");
+    private static final List<Node> NODES = List.of(REGISTRY, BROKER, BRIDGE, DIRECTORY, VOICE);
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final Map<Node, SimProcess> processes = new HashMap<>();
+    private final Map<Node, Mesh> meshes = new HashMap<>();
+    private final List<Sent> wire = new ArrayList<>();
+    private BiPredicate<Address, Address> lost = (_, _) -> false;
+
+    private record Sent(Address from, Address to, byte[] bytes) {}
+
+    @BeforeEach
+    void start() {
+        world.setNetwork((from, to, bytes, arrive) -> {
+            wire.add(new Sent(from, to, bytes));
+            if (!lost.test(from, to)) {
+                arrive.accept(MS);
+            }
+        });
+        NODES.forEach(node -> start(node, Provision.of(clusterKey, node)));
+        NODES.forEach(meshes.get(REGISTRY).feed()::publish);
+        world.runFor(2 * SECOND);
+    }
+
+    @Test
+    void carriesANewEntryToEveryRoleWithinAFewHopsAndInSecret() {
+        createRooms(1);
+        world.runFor(5 * MS);
+
+        NODES.forEach(this::assertCurrent);
+        assertThat(wire).noneMatch(sent -> new String(sent.bytes, ISO_8859_1).contains("room-"));
+    }
+
+    @Test
+    void refillsRestartedNodesWithMoreThanIsKeptThroughLossAndWithoutTheRegistry() {
+        createRooms(40_000);
+        world.runFor(5 * SECOND);
+        processes.get(REGISTRY).kill();
+        lost = (_, _) -> world.random().nextInt(100) < 2;
+        start(BRIDGE, Provision.of(clusterKey, BRIDGE));
+        start(VOICE, Provision.of(clusterKey, VOICE));
+        world.runFor(30 * SECOND);
+
+        NODES.forEach(this::assertCurrent);
+    }
+
+    @Test
+    void letsABrokerThatIsCutFromTheRegistryCatchUpFromABridge() {
+        lost = (from, to) -> from.equals(address(REGISTRY)) && to.equals(address(BROKER));
+        createRooms(3);
+        world.runFor(SECOND);
+
+        assertCurrent(BROKER);
+    }
+
+    @Test
+    void takesNoEntryThatACellMadeUp() {
+        Provision real = Provision.of(clusterKey, BRIDGE);
+        start(BRIDGE, new Provision(real.identity(), real.cellKey(), Keys.random(world.random(), 32)));
+        world.runFor(2 * SECOND);
+        meshes.get(BRIDGE).feed().publish(new Room(99, "forged", List.of(), 0, 1, false, new Floor(99, "thief", false)));
+        world.runFor(SECOND);
+
+        assertCurrent(BROKER);
+        assertThat(dropped(BROKER, "forged_entry")).isPositive();
+    }
+
+    @Test
+    void linksNoNodeOfAnotherClusterOrCellOrWithABorrowedCertificate() {
+        Identity real = Provision.of(clusterKey, VOICE).identity();
+        SigningKey other = SigningKey.generate(world.random());
+        List<Certificate> certificates = List.of(
+                Certificate.issue(other, VOICE.name(), VOICE.roles(), "one", other.publicKey()),
+                Certificate.issue(clusterKey, VOICE.name(), VOICE.roles(), "two", other.publicKey()),
+                real.certificate());
+        for (Certificate certificate : certificates) {
+            long before = dropped(BRIDGE, "bad_hello");
+            start(VOICE, new Provision(new Identity(other, certificate, real.trust()), new byte[0], new byte[0]));
+            world.runFor(SECOND);
+
+            assertThat(meshes.get(VOICE).catalog().version()).isZero();
+            assertThat(dropped(BRIDGE, "bad_hello")).isGreaterThan(before);
+        }
+    }
+
+    @Test
+    void isUnmovedByEveryDatagramReplayedAndByEveryOneDamaged() {
+        List<String> heard = new ArrayList<>();
+        meshes.get(BRIDGE).on(Topic.STREAM, (_, in) -> heard.add(in.text()));
+        Link link = meshes.get(VOICE).link(BRIDGE.name(), Role.BRIDGE);
+        link.send(new Writer().choice(Topic.STREAM).text("first"));
+        world.runFor(10 * MS);
+        for (Sent sent : List.copyOf(wire)) {
+            byte[] flipped = sent.bytes.clone();
+            flipped[world.random().nextInt(flipped.length)] ^= (byte) (1 << world.random().nextInt(8));
+            world.send(sent.from, sent.to, sent.bytes);
+            world.send(sent.from, sent.to, flipped);
+            world.send(sent.from, sent.to, Arrays.copyOf(sent.bytes, world.random().nextInt(sent.bytes.length)));
+        }
+        world.runFor(SECOND);
+        link.send(new Writer().choice(Topic.STREAM).text("second"));
+        world.runFor(10 * MS);
+
+        assertThat(heard).containsExactly("first", "second");
+        assertThat(link.sessions()).isOne();
+    }
+
+    @Test
+    void neverSendsAStrangerMoreThanItSent() {
+        Address stranger = Address.ipv4(99, 9);
+        for (Sent sent : List.copyOf(wire)) {
+            if (sent.bytes[0] == Datagram.PROBE || sent.bytes[0] == Datagram.HELLO) {
+                wire.clear();
+                world.send(stranger, sent.to, sent.bytes);
+                world.runFor(300 * MS);
+
+                assertThat(wire.stream().filter(s -> s.to.equals(stranger)).mapToInt(s -> s.bytes.length).sum())
+                        .isLessThanOrEqualTo(sent.bytes[0] == Datagram.PROBE ? sent.bytes.length : 0);
+            }
+        }
+    }
+
+    private void createRooms(int count) {
+        Mesh registry = meshes.get(REGISTRY);
+        processes.get(REGISTRY).post(() -> {
+            for (int i = 0; i < count; i++) {
+                long id = registry.catalog().version() + 1;
+                registry.feed().publish(new Room(id, "room-" + id, List.of(), 0, 1, false, Floor.FREE));
+            }
+        });
+    }
+
+    private void assertCurrent(Node node) {
+        assertThat(meshes.get(node).catalog().version()).as(node.name()).isEqualTo(meshes.get(REGISTRY).catalog().version());
+        assertThat(meshes.get(node).catalog().entries()).isEqualTo(meshes.get(REGISTRY).catalog().entries());
+    }
+
+    private long dropped(Node node, String reason) {
+        return processes.get(node).counters().dropped(reason).value();
+    }
+
+    private void start(Node node, Provision keys) {
+        SimProcess process = world.spawn(address(node));
+        Tokens none = (_, _) -> {
+            throw new Tokens.BadTokenException("this test has no clients");
+        };
+        NodeContext context = new NodeContext(process, node, keys.identity(), keys.cellKey(), keys.coreKey(), NODES, none);
+        processes.put(node, process);
+        meshes.put(node, process.run(new Mesh(context, node.roles().getFirst())));
+    }
+
+    private static Address address(Node node) {
+        return node.addressOf(node.roles().getFirst());
+    }
+
+    private static Node node(int number, Role role, String cell) {
+        String name = role + "-" + number;
+        return new Node(name, List.of(role), cell, Lane.A, false, "here", name, Address.ipv4(number, 7000), 0, 0);
+    }
+}
