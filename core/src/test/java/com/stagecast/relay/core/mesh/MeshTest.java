@@ -97,7 +97,9 @@ class MeshTest {
         Provision real = Provision.of(clusterKey, BRIDGE);
         start(BRIDGE, new Provision(real.identity(), real.cellKey(), Keys.random(world.random(), 32)));
         world.runFor(2 * SECOND);
-        meshes.get(BRIDGE).feed().publish(new Room(99, "forged", List.of(), 0, 1, false, new Floor(99, "thief", false)));
+        meshes.get(BRIDGE)
+                .feed()
+                .publish(new Room(99, "forged", List.of(), 0, 1, false, new Floor(99, "thief", false)));
         world.runFor(SECOND);
 
         assertCurrent(BROKER);
@@ -131,10 +133,12 @@ class MeshTest {
         world.runFor(10 * MS);
         for (Sent sent : List.copyOf(wire)) {
             byte[] flipped = sent.bytes.clone();
-            flipped[world.random().nextInt(flipped.length)] ^= (byte) (1 << world.random().nextInt(8));
+            flipped[world.random().nextInt(flipped.length)] ^=
+                    (byte) (1 << world.random().nextInt(8));
             world.send(sent.from, sent.to, sent.bytes);
             world.send(sent.from, sent.to, flipped);
-            world.send(sent.from, sent.to, Arrays.copyOf(sent.bytes, world.random().nextInt(sent.bytes.length)));
+            world.send(
+                    sent.from, sent.to, Arrays.copyOf(sent.bytes, world.random().nextInt(sent.bytes.length)));
         }
         world.runFor(SECOND);
         link.send(new Writer().choice(Topic.STREAM).text("second"));
@@ -153,7 +157,10 @@ class MeshTest {
                 world.send(stranger, sent.to, sent.bytes);
                 world.runFor(300 * MS);
 
-                assertThat(wire.stream().filter(s -> s.to.equals(stranger)).mapToInt(s -> s.bytes.length).sum())
+                assertThat(wire.stream()
+                                .filter(s -> s.to.equals(stranger))
+                                .mapToInt(s -> s.bytes.length)
+                                .sum())
                         .isLessThanOrEqualTo(sent.bytes[0] == Datagram.PROBE ? sent.bytes.length : 0);
             }
         }
@@ -170,8 +177,11 @@ class MeshTest {
     }
 
     private void assertCurrent(Node node) {
-        assertThat(meshes.get(node).catalog().version()).as(node.name()).isEqualTo(meshes.get(REGISTRY).catalog().version());
-        assertThat(meshes.get(node).catalog().entries()).isEqualTo(meshes.get(REGISTRY).catalog().entries());
+        assertThat(meshes.get(node).catalog().version())
+                .as(node.name())
+                .isEqualTo(meshes.get(REGISTRY).catalog().version());
+        assertThat(meshes.get(node).catalog().entries())
+                .isEqualTo(meshes.get(REGISTRY).catalog().entries());
     }
 
     private long dropped(Node node, String reason) {
@@ -183,7 +193,8 @@ class MeshTest {
         Tokens none = (_, _) -> {
             throw new Tokens.BadTokenException("this test has no clients");
         };
-        NodeContext context = new NodeContext(process, node, keys.identity(), keys.cellKey(), keys.coreKey(), NODES, none);
+        NodeContext context =
+                new NodeContext(process, node, keys.identity(), keys.cellKey(), keys.coreKey(), NODES, none);
         processes.put(node, process);
         meshes.put(node, process.run(new Mesh(context, node.roles().getFirst())));
     }

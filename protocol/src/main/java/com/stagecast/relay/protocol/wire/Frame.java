@@ -40,7 +40,8 @@ public record Frame(
                     + MAX_PAYLOAD_BYTES + "; use a lower bit rate or shorter packets");
         }
         if (durationUs <= 0 || durationUs > MAX_DURATION_US) {
-            throw new IllegalArgumentException("a packet must last from 1 to " + MAX_DURATION_US + " microseconds, not " + durationUs);
+            throw new IllegalArgumentException(
+                    "a packet must last from 1 to " + MAX_DURATION_US + " microseconds, not " + durationUs);
         }
     }
 

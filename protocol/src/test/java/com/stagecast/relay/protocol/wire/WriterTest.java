@@ -20,7 +20,14 @@ class WriterTest {
             @ForAll @IntRange(max = 65535) int port) {
         Address v4 = Address.ipv4((int) bits, port);
         Address v6 = new Address(bits | 1, number, port);
-        byte[] message = new Writer().varint(number).u64(bits).bytes(bytes).text("決勝 é").address(v4).address(v6).toBytes();
+        byte[] message = new Writer()
+                .varint(number)
+                .u64(bits)
+                .bytes(bytes)
+                .text("決勝 é")
+                .address(v4)
+                .address(v6)
+                .toBytes();
 
         assertThat(readAll(message)).containsExactly(number, bits, bytes, "決勝 é", v4, v6);
         for (int length = 0; length < message.length; length++) {
