@@ -1,0 +1,157 @@
+package com.stagecast.relay.edge.dtls;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Arrays;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.bouncycastle.tls.DTLSTransport;
+import org.bouncycastle.tls.DatagramTransport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * DTLS for a state machine. The handshake costs about a millisecond and the library blocks, so it runs on a virtual
+ * thread of its own. Everything else, the events included, happens on the machine's thread.
+ */
+public final class DtlsSession {
+    private static final int SEND_BYTES = 1200;
+    private static final int RECEIVE_BYTES = 2048;
+    private static final int QUEUED_DATAGRAMS = 16;
+
+    private final Executor machine;
+    private final Events events;
+    private final BlockingQueue<byte[]> inbox = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
+    private @Nullable Thread handshake;
+    private volatile @Nullable DTLSTransport established;
+    private volatile boolean closed;
+
+    public interface Events {
+        void send(byte[] datagram);
+
+        void onKeys(SrtpKeys keys);
+
+        /** The handshake failed, or the peer said goodbye. */
+        void onClosed();
+    }
+
+    public DtlsSession(Executor machine, Events events) {
+        this.machine = machine;
+        this.events = events;
+    }
+
+    /** Does nothing if it was called before. */
+    public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
+        if (handshake == null) {
+            handshake =
+                    Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
+        }
+    }
+
+    /** Returns false if the datagram was dropped because the handshake is too far behind. */
+    public boolean onDatagram(byte[] datagram) {
+        boolean queued = inbox.offer(datagram);
+        DTLSTransport transport = established;
+        if (transport != null) {
+            readRecords(transport);
+        }
+        return queued;
+    }
+
+    /** Stops. A peer that is not told may carry on with another server that holds the same keys. */
+    public void close(boolean tellPeer) {
+        DTLSTransport transport = established;
+        if (transport == null && handshake != null) {
+            handshake.interrupt();
+        } else if (transport != null && tellPeer && !closed) {
+            try {
+                transport.close();
+            } catch (IOException e) {
+                throw new AssertionError("our transport never fails to send", e);
+            }
+        }
+        closed = true;
+    }
+
+    private void negotiate(Negotiation negotiation, boolean asClient) {
+        try {
+            DTLSTransport transport = negotiation.run(asClient, new Pipe());
+            machine.execute(() -> {
+                if (!closed) {
+                    established = transport;
+                    events.onKeys(negotiation.keys());
+                }
+            });
+        } catch (IOException e) {
+            machine.execute(this::onPeerGone);
+        }
+    }
+
+    /** After the handshake only two things arrive: a repeat of the peer's last flight, and an alert. */
+    private void readRecords(DTLSTransport transport) {
+        try {
+            while (!inbox.isEmpty() && !closed) {
+                transport.receive(new byte[RECEIVE_BYTES], 0, RECEIVE_BYTES, 1);
+            }
+        } catch (InterruptedIOException nothingMore) {
+            inbox.clear();
+        } catch (IOException e) {
+            onPeerGone();
+        }
+    }
+
+    private void onPeerGone() {
+        if (!closed) {
+            closed = true;
+            events.onClosed();
+        }
+    }
+
+    private final class Pipe implements DatagramTransport {
+        @Override
+        public int receive(byte[] buffer, int offset, int length, int waitMs) throws IOException {
+            byte[] datagram = established == null ? await(waitMs) : inbox.poll();
+            if (datagram == null && established != null) {
+                // The one way to leave the library's loop at once that it does not take for a failure.
+                throw new InterruptedIOException();
+            } else if (datagram == null) {
+                return -1;
+            }
+            int count = Math.min(length, datagram.length);
+            System.arraycopy(datagram, 0, buffer, offset, count);
+            return count;
+        }
+
+        private byte @Nullable [] await(int waitMs) throws IOException {
+            try {
+                return inbox.poll(waitMs, TimeUnit.MILLISECONDS);
+            } catch (InterruptedException e) {
+                throw new IOException("the session was closed", e);
+            }
+        }
+
+        @Override
+        public void send(byte[] buffer, int offset, int length) {
+            byte[] datagram = Arrays.copyOfRange(buffer, offset, offset + length);
+            if (!closed) {
+                machine.execute(() -> events.send(datagram));
+            }
+        }
+
+        @Override
+        public int getReceiveLimit() {
+            return RECEIVE_BYTES;
+        }
+
+        @Override
+        public int getSendLimit() {
+            return SEND_BYTES;
+        }
+
+        @Override
+        public void close() {
+            machine.execute(DtlsSession.this::onPeerGone);
+        }
+    }
+}

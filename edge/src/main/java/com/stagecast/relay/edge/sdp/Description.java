@@ -1,0 +1,114 @@
+package com.stagecast.relay.edge.sdp;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What a WebRTC peer's session description (RFC 8866) says about its Opus audio and its transport. */
+public final class Description {
+    private static final int MAX_SECTIONS = 8;
+    private static final String ICE_TEXT = "[A-Za-z0-9+/=_-]{4,256}";
+    private static final String SHA_256 = "(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}";
+
+    private final List<Section> sections;
+    private final Section audio;
+    private final int payloadType;
+    private final String iceFragment;
+    private final String icePassword;
+    private final byte[] fingerprint;
+
+    public Description(String text) throws SdpException {
+        sections = split(text);
+        audio = sections.stream()
+                .filter(section -> opusType(section).isPresent())
+                .findFirst()
+                .orElseThrow(() -> new SdpException("the description has no audio section with opus/48000"));
+        payloadType = opusType(audio).orElseThrow();
+        for (Section section : sections) {
+            section.require("mid", "[\\w.-]{1,32}");
+        }
+        // Everything is bundled onto the transport of the first section.
+        Section transport = sections.getFirst();
+        iceFragment = transport.require("ice-ufrag", ICE_TEXT);
+        icePassword = transport.require("ice-pwd", ICE_TEXT);
+        fingerprint = transport
+                .values("fingerprint")
+                .filter(value -> value.matches(SHA_256))
+                .map(value -> HexFormat.ofDelimiter(":").parseHex(value.substring("sha-256 ".length())))
+                .findFirst()
+                .orElseThrow(() -> new SdpException("the description has no sha-256 a=fingerprint"));
+    }
+
+    public int payloadType() {
+        return payloadType;
+    }
+
+    public String iceFragment() {
+        return iceFragment;
+    }
+
+    public String icePassword() {
+        return icePassword;
+    }
+
+    /** The SHA-256 of the peer's DTLS certificate. */
+    public byte[] fingerprint() {
+        return fingerprint;
+    }
+
+    /** Whether the peer insists on being the DTLS server, as ffmpeg does. */
+    public boolean isPassive() {
+        return sections.getFirst().value("setup").orElse("").equals("passive");
+    }
+
+    public boolean sendsAudio() {
+        return !audio.attributes().contains("recvonly") && !audio.attributes().contains("inactive");
+    }
+
+    public boolean receivesAudio() {
+        return !audio.attributes().contains("sendonly") && !audio.attributes().contains("inactive");
+    }
+
+    List<Section> sections() {
+        return sections;
+    }
+
+    int audioIndex() {
+        return sections.indexOf(audio);
+    }
+
+    private static Optional<Integer> opusType(Section section) {
+        return section.values("rtpmap")
+                .filter(value -> value.toLowerCase(Locale.ROOT).matches("\\d{1,3} opus/48000(/[12])?"))
+                .map(value -> Integer.parseInt(value.substring(0, value.indexOf(' '))))
+                .filter(type -> section.kind().equals("audio") && type < 128)
+                .findFirst();
+    }
+
+    private static List<Section> split(String text) throws SdpException {
+        if (!text.startsWith("v=0")) {
+            throw new SdpException("a session description starts with v=0");
+        }
+        String[] parts = text.split("\nm=", -1);
+        if (parts.length > 1 + MAX_SECTIONS) {
+            throw new SdpException("the description has more than " + MAX_SECTIONS + " media sections");
+        }
+        List<Section> sections = new ArrayList<>();
+        for (int i = 1; i < parts.length; i++) {
+            List<String> fields =
+                    List.of(parts[i].lines().findFirst().orElse("").strip().split(" +", -1));
+            if (fields.size() < 4) {
+                throw new SdpException("an m= line needs a kind, a port, a protocol and a format");
+            }
+            List<String> attributes = (parts[i] + "\n" + parts[0])
+                    .lines()
+                    .filter(line -> line.startsWith("a="))
+                    .map(line -> line.substring(2).strip())
+                    .toList();
+            sections.add(new Section(fields.get(0), fields.get(2), fields.subList(3, fields.size()), attributes));
+        }
+        return sections;
+    }
+}
