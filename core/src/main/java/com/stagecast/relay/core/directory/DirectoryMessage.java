@@ -20,7 +20,7 @@ public sealed interface DirectoryMessage {
     int MAX_SEAT_BYTES = 1150;
 
     /** A server is alive. It goes to every member, and the leader answers at once, without the log. */
-    record Heartbeat() implements DirectoryMessage {}
+    record Heartbeat(boolean fed) implements DirectoryMessage {}
 
     /** The sender leads, and has this tenure on record for the server, or 0. */
     record Leading(long tenure) implements DirectoryMessage {}
@@ -49,12 +49,9 @@ public sealed interface DirectoryMessage {
 
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
-        return writeBody(out.clear().choice(Topic.DIRECTORY));
-    }
-
-    default Writer writeBody(Writer out) {
+        out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat() -> out.u8(1);
+            case Heartbeat(boolean fed) -> out.u8(1).bool(fed);
             case Leading(long tenure) -> out.u8(2).varint(tenure);
             case Open(long nonce) -> out.u8(3).u64(nonce);
             case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
@@ -69,7 +66,7 @@ public sealed interface DirectoryMessage {
 
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Heartbeat();
+            case 1 -> new Heartbeat(in.bool());
             case 2 -> new Leading(in.varint());
             case 3 -> new Open(in.u64());
             case 4 -> new Opened(in.u64(), in.varint());

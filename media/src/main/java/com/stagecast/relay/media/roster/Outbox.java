@@ -99,10 +99,10 @@ final class Outbox {
         }
     }
 
-    long onTick(long now) {
+    long onTick(long now, boolean fed) {
         if (now >= heartbeatAtNs) {
             heartbeatAtNs = now + HEARTBEAT_NS;
-            new DirectoryMessage.Heartbeat().write(out);
+            new DirectoryMessage.Heartbeat(fed).write(out);
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());

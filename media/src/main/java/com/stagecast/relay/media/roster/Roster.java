@@ -120,7 +120,7 @@ public final class Roster {
         if (!toSign.isEmpty()) {
             sign();
         }
-        return Math.min(outbox.onTick(now), peers.onTick(now, feedAlive, outbox.isAvailable()));
+        return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable()));
     }
 
     void release(Claim claim) {

@@ -1,0 +1,142 @@
+package com.stagecast.relay.control.cell;
+
+import com.stagecast.relay.control.directory.Command;
+import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Where the leader answers its cell's voice servers. It drops what it cannot take, since they ask again. */
+final class Desk {
+    /** Sent again with each answer to a heartbeat: 2,000 a second, on top of the first notices. */
+    private static final int REMINDERS = 200;
+
+    private final Env env;
+    private final Directory directory;
+    private final Committer committer;
+    private final Set<Request> submitted = new HashSet<>();
+    private final Writer out = new Writer();
+
+    /** A batch, or with number 0 an opening under a nonce. */
+    private record Request(String server, long tenureOrNonce, long number) {}
+
+    Desk(Env env, Directory directory, Committer committer) {
+        this.env = env;
+        this.directory = directory;
+        this.committer = committer;
+    }
+
+    void onMessage(Link server, DirectoryMessage message) {
+        switch (message) {
+            case DirectoryMessage.Heartbeat _ -> onHeartbeat(server);
+            case DirectoryMessage.Open(long nonce) -> onOpen(server, nonce);
+            case DirectoryMessage.Batch batch -> onBatch(server, batch);
+            default -> throw new MalformedException("not a message for a directory");
+        }
+    }
+
+    void tellReplaced(Link server, List<Seat.At> winners) {
+        List<Seat.At> part = new ArrayList<>();
+        int bytes = 0;
+        for (Seat.At winner : winners) {
+            int more = DirectoryMessage.bytesOf(winner.seat());
+            if (bytes + more > DirectoryMessage.MAX_SEAT_BYTES) {
+                send(server, new DirectoryMessage.Replaced(part));
+                part = new ArrayList<>();
+                bytes = 0;
+            }
+            part.add(winner);
+            bytes += more;
+        }
+        if (!part.isEmpty()) {
+            send(server, new DirectoryMessage.Replaced(part));
+        }
+    }
+
+    private void onHeartbeat(Link server) {
+        Tenure tenure = directory.tenure(server.node());
+        send(server, new DirectoryMessage.Leading(tenure == null ? 0 : tenure.id()));
+        if (tenure != null) {
+            tellReplaced(server, tenure.replaced(REMINDERS));
+        }
+    }
+
+    private void onOpen(Link server, long nonce) {
+        submit(new Request(server.node(), nonce, 0), new Command.Open(server.node(), nonce), () -> {
+            Tenure tenure = directory.tenure(server.node());
+            if (tenure != null && tenure.nonce() == nonce) {
+                send(server, new DirectoryMessage.Opened(nonce, tenure.id()));
+            }
+        });
+    }
+
+    private void onBatch(Link server, DirectoryMessage.Batch batch) {
+        if (!batch.seats().stream().allMatch(Desk::isWellFormed)) {
+            throw new MalformedException("a batch holds an impossible seat");
+        }
+        Tenure tenure = tenureOf(server, batch);
+        if (tenure != null && batch.number() <= tenure.lastBatch()) {
+            answer(server, batch);
+        } else if (tenure != null && batch.number() > tenure.lastBatch() + DirectoryMessage.WINDOW) {
+            env.counters().dropped("batch_beyond_window").increment();
+        } else {
+            submit(
+                    new Request(server.node(), batch.tenure(), batch.number()),
+                    new Command.Batch(server.node(), batch.tenure(), batch.number(), batch.seats()),
+                    () -> answer(server, batch));
+        }
+    }
+
+    /** It checks only what keeps the state and the answers within their bounds. */
+    private static boolean isWellFormed(Seat.At asked) {
+        return asked.generation() < Receipt.GENERATION_LIMIT
+                && asked.seat().participant().length() <= Names.MAX_BYTES;
+    }
+
+    /** Says nothing of a batch that went in ahead of a lost one. It was not applied, and will come again. */
+    private void answer(Link server, DirectoryMessage.Batch batch) {
+        Tenure tenure = tenureOf(server, batch);
+        if (tenure == null) {
+            send(server, new DirectoryMessage.Expired(batch.tenure()));
+        } else if (batch.number() <= tenure.lastBatch()) {
+            List<Long> verdicts = batch.seats().stream().map(directory::verdict).toList();
+            send(server, new DirectoryMessage.Committed(batch.tenure(), batch.number(), verdicts));
+        }
+    }
+
+    private @Nullable Tenure tenureOf(Link server, DirectoryMessage.Batch batch) {
+        Tenure tenure = directory.tenure(server.node());
+        return tenure != null && tenure.id() == batch.tenure() ? tenure : null;
+    }
+
+    private void submit(Request request, Command command, Runnable onApplied) {
+        if (submitted.add(request)) {
+            committer.submit(command, applied -> {
+                submitted.remove(request);
+                if (applied) {
+                    onApplied.run();
+                }
+            });
+        }
+    }
+
+    private void send(Link server, DirectoryMessage message) {
+        if (message.write(out).length() > Datagram.MAX_MESSAGE_BYTES) {
+            env.counters().dropped("oversize_answer").increment(); // only to a batch that broke its own limit
+        } else {
+            server.send(out);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package com.stagecast.relay.control.cell;
+
+import com.stagecast.relay.control.directory.Assignment;
+import com.stagecast.relay.control.directory.Command;
+import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.control.uplink.CellRecords;
+import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.control.uplink.Uplink;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat.At;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a cell's control group. It keeps a replica of the cell's {@link Directory}, and is the cell's way to
+ * the registry. The member that leads commits the voice servers' claims and answers for the cell. Listeners never talk
+ * to it, and audio never waits for it.
+ */
+public final class RoomServer implements Machine, CellRecords {
+    private final Env env;
+    private final Mesh mesh;
+    private final Uplink uplink;
+    private final Directory directory;
+    private final ReplicatedLog log;
+    private final Committer committer;
+    private final Desk desk;
+    private final Upkeep upkeep;
+    private final Set<String> fedServers = new HashSet<>();
+    private final Map<String, List<At>> notices = new LinkedHashMap<>();
+    private long roundAtNs;
+
+    public RoomServer(NodeContext context, ReplicatedLog.Opener opener) {
+        env = context.env();
+        mesh = new Mesh(context, Role.DIRECTORY);
+        uplink = new Uplink(context, mesh, this);
+        directory = new Directory(new Directory.Watcher() {
+            @Override
+            public void onPresence(long sequence, PresenceLog.Event event) {
+                uplink.presence().record(sequence, event);
+            }
+
+            @Override
+            public void onReplaced(Tenure loser, At winner) {
+                notices.computeIfAbsent(loser.server(), _ -> new ArrayList<>()).add(winner);
+            }
+        });
+        log = opener.open(directory);
+        committer = new Committer(env, log);
+        desk = new Desk(env, directory, committer);
+        upkeep = new Upkeep(directory, mesh.catalog(), committer);
+        mesh.on(Topic.DIRECTORY, this::onMessage);
+    }
+
+    public Catalog catalog() {
+        return mesh.catalog();
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        mesh.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        long now = env.nowNs();
+        if (now >= roundAtNs) {
+            roundAtNs = now + Upkeep.ROUND_NS;
+            upkeep.onRound(log.isLeader());
+            fedServers.removeIf(server -> directory.tenure(server) == null);
+            env.counters().get("directory_listed").set(directory.listedCount());
+            env.counters().get("directory_assignments").set(directory.assignmentCount());
+            env.counters().get("directory_servers").set(directory.tenures().size());
+        }
+        if (!notices.isEmpty()) {
+            sendNotices();
+        }
+        committer.flush();
+        return Math.min(roundAtNs, mesh.onTick());
+    }
+
+    @Override
+    public boolean isLeader() {
+        return log.isLeader();
+    }
+
+    @Override
+    public long count(long room) {
+        return directory.listed(room).size();
+    }
+
+    @Override
+    public List<Server> servers() {
+        return directory.tenures().stream()
+                .map(tenure -> new Server(tenure.server(), tenure.claims(), fedServers.contains(tenure.server())))
+                .toList();
+    }
+
+    @Override
+    public List<Seat> listeners(long room, String after, int limit) {
+        // A stream would count the whole tail first.
+        List<Seat> page = new ArrayList<>();
+        for (Map.Entry<String, Assignment> next :
+                directory.listed(room).tailMap(after, false).entrySet()) {
+            if (page.size() >= limit) {
+                break;
+            }
+            page.add(seat(next.getKey(), next.getValue()));
+        }
+        return page;
+    }
+
+    @Override
+    public void assignment(long room, String participant, Consumer<@Nullable Seat> done) {
+        committer.submit(new Command.Read(), applied -> {
+            if (applied) {
+                Assignment found = directory.assignment(room, participant);
+                done.accept(found == null ? null : seat(participant, found));
+            }
+        });
+    }
+
+    private static Seat seat(String participant, Assignment assignment) {
+        return new Seat(participant, assignment.generation(), assignment.server());
+    }
+
+    private void onMessage(Link from, Reader in) {
+        if (from.role() != Role.VOICE) {
+            throw new MalformedException("only voice servers claim seats");
+        }
+        DirectoryMessage message = DirectoryMessage.read(in);
+        upkeep.onHeard(from.node());
+        if (message instanceof DirectoryMessage.Heartbeat(boolean fed)) {
+            if (fed) {
+                fedServers.add(from.node());
+            } else {
+                fedServers.remove(from.node());
+            }
+        }
+        if (log.isLeader()) {
+            desk.onMessage(from, message);
+        }
+    }
+
+    private void sendNotices() {
+        notices.forEach((server, winners) -> {
+            Link link = mesh.link(server, Role.VOICE);
+            if (link != null && log.isLeader()) {
+                desk.tellReplaced(link, winners);
+            }
+        });
+        notices.clear();
+    }
+}

@@ -1,0 +1,92 @@
+package com.stagecast.relay.control.cell;
+
+import com.stagecast.relay.control.directory.Command;
+import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a leader does unasked: it ends the tenures of silent servers, and clears out ended rooms and departed listeners.
+ * Time is counted in rounds, so that a leader which was paused does not find that every server has been silent.
+ */
+final class Upkeep {
+    static final long ROUND_NS = 250 * Timing.MS;
+
+    /** 3 seconds, or 30 heartbeats. Giving a live server up costs it only a fresh round of claims. */
+    private static final int SILENT_ROUNDS = 12;
+
+    private static final int MAX_IDS_PER_COMMAND = 200;
+
+    private final Directory directory;
+    private final Catalog catalog;
+    private final Committer committer;
+    private final Map<String, Integer> silentRounds = new HashMap<>();
+    private final Set<Command> unfinished = new HashSet<>();
+    private long roundsLed;
+
+    Upkeep(Directory directory, Catalog catalog, Committer committer) {
+        this.directory = directory;
+        this.catalog = catalog;
+        this.committer = committer;
+    }
+
+    void onHeard(String server) {
+        silentRounds.remove(server);
+    }
+
+    void onRound(boolean leads) {
+        if (!leads) {
+            silentRounds.clear();
+            roundsLed = 0;
+            return;
+        }
+        silentRounds.keySet().removeIf(server -> directory.tenure(server) == null);
+        directory.tenures().forEach(tenure -> silentRounds.merge(tenure.server(), 1, Integer::sum));
+        roundsLed++;
+        if (unfinished.isEmpty()) {
+            expireSilentServers();
+            endRooms();
+            sweep();
+        }
+    }
+
+    private void expireSilentServers() {
+        List<Long> silent = directory.tenures().stream()
+                .filter(tenure -> silentRounds.getOrDefault(tenure.server(), 0) > SILENT_ROUNDS)
+                .map(Tenure::id)
+                .limit(MAX_IDS_PER_COMMAND)
+                .toList();
+        if (!silent.isEmpty()) {
+            submit(new Command.Expire(silent));
+        }
+    }
+
+    /** A room above our catalog's version is not ended, only newer than our copy. */
+    private void endRooms() {
+        List<Long> ended = directory.rooms().stream()
+                .filter(room -> room <= catalog.version() && catalog.room(room) == null)
+                .limit(MAX_IDS_PER_COMMAND)
+                .toList();
+        if (!ended.isEmpty()) {
+            submit(new Command.EndRooms(ended));
+        }
+    }
+
+    private void sweep() {
+        if (roundsLed * ROUND_NS >= Directory.SWEEP_NS && directory.assignmentCount() > directory.listedCount()) {
+            roundsLed = 0;
+            submit(new Command.Sweep());
+        }
+    }
+
+    private void submit(Command command) {
+        unfinished.add(command);
+        committer.submitFirst(command, _ -> unfinished.remove(command));
+    }
+}

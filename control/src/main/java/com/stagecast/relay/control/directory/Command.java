@@ -1,0 +1,56 @@
+package com.stagecast.relay.control.directory;
+
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/** One change to a {@link Directory}. An entry of its log holds the format's version and then any number of these. */
+public sealed interface Command {
+    /** Starts a tenure for a voice server in place of its last, unless that was opened with the same nonce. */
+    record Open(String server, long nonce) implements Command {}
+
+    /** Claims and releases seats, if the tenure stands and this is its next batch. */
+    record Batch(String server, long tenure, long number, List<Seat.At> seats) implements Command {}
+
+    /** Ends the tenures of servers that have fallen silent. */
+    record Expire(List<Long> tenures) implements Command {}
+
+    record EndRooms(List<Long> rooms) implements Command {}
+
+    /** Marks that {@link Directory#SWEEP_NS} has passed, since a replicated state has no clock. */
+    record Sweep() implements Command {}
+
+    /** Changes nothing. What is read once it has been applied is not stale. */
+    record Read() implements Command {}
+
+    /** Starts an entry, for commands to be written to. */
+    static Writer newEntry() {
+        return new Writer().u8(Directory.FORMAT);
+    }
+
+    default Writer write(Writer out) {
+        return switch (this) {
+            case Open(String server, long nonce) -> out.u8(1).text(server).u64(nonce);
+            case Batch(String server, long tenure, long number, List<Seat.At> seats) ->
+                out.u8(2).text(server).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
+            case Expire(List<Long> tenures) -> out.u8(3).list(tenures, Writer::varint);
+            case EndRooms(List<Long> rooms) -> out.u8(4).list(rooms, Writer::varint);
+            case Sweep() -> out.u8(5);
+            case Read() -> out.u8(6);
+        };
+    }
+
+    static Command read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new Open(in.text(), in.u64());
+            case 2 -> new Batch(in.text(), in.varint(), in.varint(), in.list(Seat.At::read));
+            case 3 -> new Expire(in.list(Reader::varint));
+            case 4 -> new EndRooms(in.list(Reader::varint));
+            case 5 -> new Sweep();
+            case 6 -> new Read();
+            default -> throw new MalformedException("unknown directory command");
+        };
+    }
+}
