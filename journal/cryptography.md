@@ -1,0 +1,55 @@
+# The choice of cryptography
+
+## The problem
+
+Audio is encrypted on every hop, nodes authenticate each other, and nothing that a listener knows may let it speak or
+forge audio. Two rates make that expensive: 250,000 deliveries a second on each voice server, and 1,700 fresh joins a
+second on the same server in a stampede. The SDK must also run on Android, and every role must run in a seeded simulation,
+which rules out any library that owns a socket, a thread or its own randomness.
+
+## Costs
+
+Thread CPU time on one core of an AMD EPYC (Zen 5), Temurin 25, Bouncy Castle 1.87. A plain loop, five rounds, the range
+of the last three. Messages are 120 bytes, and the AEADs change key on every call, as a server's would.
+
+| Operation | µs | Bytes allocated |
+|---|---|---|
+| ChaCha20-Poly1305, Bouncy Castle | 0.79-0.81 | 1,064 |
+| ChaCha20-Poly1305, JDK | 0.83-0.84 | 2,312 |
+| AES-256-GCM, JDK | 0.64-0.65 | 1,672 |
+| SipHash-2-4 of 32 bytes, Bouncy Castle | 0.04 | 0 |
+| Ed25519 sign, Bouncy Castle | 27-28 | 2,805 |
+| Ed25519 verify, Bouncy Castle | 66-70 | 7,434 |
+| Ed25519 verify, JDK | 509-512 | 52,883 |
+| HPKE receiver and export (X25519), Bouncy Castle | 80-81 | 9,344 |
+| The curve operations of a Noise NK responder, Bouncy Castle | 155 | 4,272 |
+| Making a ticket | 1.7 | 2,296 |
+
+## Decisions
+
+**The handshake is HPKE against a key that lasts as long as the server's process.** Noise NK was the first thought, but it
+costs the server twice as much, and we knew of no Java library for it that is kept as well as Bouncy Castle. DTLS was out:
+Bouncy Castle's API blocks, and a flight of certificates does not fit one datagram. What we give up is forward secrecy
+within one run of a server: whoever reads its memory can decrypt handshakes recorded since it started. The key is never
+written down, so a stolen disk or credential file opens nothing recorded.
+
+The price of having no server randomness in the keys is that a replayed hello would derive the same keys and reuse
+nonces. The cookie closes that: it binds the hello to one address and at most 20 s, and the server remembers the session
+numbers of that window.
+
+**One handshake serves nodes, speakers and listeners.** Only the hello's body differs. A standby is opened with a ticket
+instead of a key exchange, since otherwise every join would cost two.
+
+**Sessions use ChaCha20-Poly1305 from Bouncy Castle.** AES-GCM is a fifth faster here, but sessions carry a few percent of
+the traffic, and one implementation that behaves the same on Android and in the simulation was worth more.
+
+**Audio to listeners is encrypted once and tagged for each.** An AEAD for each listener would be 0.8 µs and a kilobyte of
+garbage a delivery: 20% of a core and 266 MB/s at the brief's load. A room key alone lets any listener forge audio to the
+others. A signature on each frame stops that, but costs each listener 67 µs a frame. A 64-bit SipHash tag under each
+listener's own key costs 0.04 µs and nothing to collect.
+
+**Tokens are signed with public keys only.** A shared HS256 secret would verify in a few microseconds, but every voice
+server would hold it, and a bad cell could then mint itself an admin token. We pay 67 µs a join instead.
+
+**Ed25519 comes from Bouncy Castle.** We expected the JDK's to be as fast. It is 7.5 times slower, which alone would have
+taken 87% of a core in a stampede.
