@@ -65,4 +65,9 @@ public record Fault(
     public static Fault of(Kind kind, Target target, Pick pick, long forNs) {
         return new Fault(kind, target, pick, "", 0, 0, 0, forNs);
     }
+
+    /** In a scenario's words, as in {@code crash broker carrying:match}. */
+    public String describe() {
+        return Names.of(kind) + " " + Names.of(target) + " " + Names.of(pick) + (group.isEmpty() ? "" : ":" + group);
+    }
 }

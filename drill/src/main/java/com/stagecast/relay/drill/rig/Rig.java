@@ -5,6 +5,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Audience;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
+import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.sdk.Relay;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,7 @@ import java.util.Map;
  * when it is handed over. The <em>director</em> is the thread that calls {@link #runUntil}; every method and callback
  * belongs to it unless it says otherwise.
  */
-public interface Rig extends AutoCloseable {
-    /** The drill's clock, on any thread: 0 when the cluster became ready, and the same on every host. */
-    long nowNs();
-
-    /** Has the director run a task at a time, or soon if that has passed. May be called on any thread. */
-    void at(long timeNs, Runnable task);
-
+public interface Rig extends Timer, AutoCloseable {
     void runUntil(long timeNs);
 
     /** Which of the scenario's clients this process plays. */

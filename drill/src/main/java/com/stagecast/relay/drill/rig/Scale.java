@@ -1,16 +1,32 @@
 package com.stagecast.relay.drill.rig;
 
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The size of a drill's cluster.
  *
  * @param regions at least one; cells, brokers and registry members are dealt round them
- * @param regionRttNs the round trip between two different regions
+ * @param regionRttMinNs with the next, the range of the round trips between two different regions
  */
-public record Scale(int cells, int voiceServersPerCell, int seatsPerServer, List<String> regions, long regionRttNs) {
+public record Scale(
+        int cells,
+        int voiceServersPerCell,
+        int seatsPerServer,
+        List<String> regions,
+        long regionRttMinNs,
+        long regionRttMaxNs) {
     /** In one region. */
     public static Scale of(int cells, int voiceServersPerCell, int seatsPerServer) {
-        return new Scale(cells, voiceServersPerCell, seatsPerServer, List.of("home"), 0);
+        return new Scale(cells, voiceServersPerCell, seatsPerServer, List.of("home"), 0, 0);
+    }
+
+    /** Half the round trip between two regions, which is the same for a pair in every run. */
+    public long oneWayNs(String region, String other) {
+        if (region.equals(other)) {
+            return 0;
+        }
+        long pair = (long) region.hashCode() * other.hashCode();
+        return new SplittableRandom(pair).nextLong(regionRttMinNs, regionRttMaxNs + 1) / 2;
     }
 }

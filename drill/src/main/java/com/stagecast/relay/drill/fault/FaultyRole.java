@@ -1,0 +1,164 @@
+package com.stagecast.relay.drill.fault;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Stands between a role and its host, as the role's {@link Env} and the host's {@link Machine}. */
+final class FaultyRole implements Env, Machine {
+    private static final int MAX_DELAYED = 1 << 18;
+
+    /** Between servers, pings and leases are shorter than this and a frame of speech is longer. */
+    private static final int AUDIO_BYTES = 110;
+
+    private final Harness harness;
+    private final Role role;
+    private final NodeContext context;
+    private final Env host;
+    private final RandomGenerator luck;
+    private final DelayLine delayed;
+    private final DelayLine.Outlet wire;
+    private final Map<String, long[]> audioSentNs = new HashMap<>();
+    private @Nullable Machine machine;
+    private @Nullable Flood flood;
+
+    FaultyRole(Harness harness, Role role, NodeContext hosted) {
+        this.harness = harness;
+        this.role = role;
+        host = hosted.env();
+        luck = new SplittableRandom(host.random().nextLong());
+        delayed = new DelayLine(MAX_DELAYED, host.counters().dropped("drill_delay_full"));
+        wire = host::send;
+        context = new NodeContext(
+                this,
+                hosted.self(),
+                hosted.identity(),
+                hosted.cellKey(),
+                hosted.coreKey(),
+                hosted.seeds(),
+                hosted.tokens());
+    }
+
+    void run(Function<NodeContext, Machine> build) {
+        machine = build.apply(context);
+    }
+
+    Machine machine() {
+        return Objects.requireNonNull(machine);
+    }
+
+    void wake() {
+        host.post(() -> {});
+    }
+
+    void forEachAudioPeer(ObjLongConsumer<String> agoNs) {
+        audioSentNs.forEach((peer, sentNs) -> agoNs.accept(peer, nowNs() - sentNs[0]));
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        Conditions conditions = harness.conditions();
+        Node peer = conditions.deafToServers() || !conditions.cutFrom().isEmpty() ? harness.peerAt(from) : null;
+        if (happens(conditions.loss()) || (peer != null && !conditions.hears(peer.name()))) {
+            return;
+        }
+        if (flood != null) {
+            flood.overhear(from, datagram);
+        }
+        machine().onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        if (harness.conditions().flooding() != (flood != null)) {
+            flood = flood == null ? new Flood(context, role, luck) : null;
+        }
+        long next = machine().onTick();
+        if (flood != null) {
+            next = Math.min(next, flood.onTick());
+        }
+        if (!delayed.isEmpty()) {
+            delayed.release(nowNs(), wire);
+        }
+        return Math.min(next, delayed.nextNs());
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        Conditions conditions = harness.conditions();
+        Node peer = datagram[0] == Datagram.AUDIO ? null : harness.peerAt(to);
+        long delayNs = conditions.delayNs();
+        if (peer != null) {
+            delayNs += harness.distanceNs(peer);
+            if (datagram[0] == Datagram.SEALED && length >= AUDIO_BYTES && role != Role.VOICE) {
+                audioSentNs.computeIfAbsent(peer.name(), _ -> new long[1])[0] = nowNs();
+            }
+        }
+        boolean blocked = peer == null ? conditions.muteToListeners() : !conditions.reaches(peer.name());
+        if (blocked || happens(conditions.loss())) {
+            return;
+        }
+        for (int copies = happens(conditions.duplicate()) ? 2 : 1; copies > 0; copies--) {
+            if (delayNs == 0) {
+                host.send(to, datagram, length);
+            } else {
+                delayed.hold(nowNs() + delayNs, to, datagram, 0, length);
+            }
+        }
+    }
+
+    private boolean happens(double chance) {
+        return chance > 0 && luck.nextDouble() < chance;
+    }
+
+    @Override
+    public long nowNs() {
+        return host.nowNs();
+    }
+
+    @Override
+    public long wallMs() {
+        return host.wallMs() + harness.conditions().wallOffsetMs();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return host.random();
+    }
+
+    @Override
+    public void post(Runnable task) {
+        host.post(task);
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> done) {
+        host.offload(work, done);
+    }
+
+    @Override
+    public double load() {
+        return host.load();
+    }
+
+    @Override
+    public Counters counters() {
+        return host.counters();
+    }
+}

@@ -1,0 +1,272 @@
+package com.stagecast.relay.drill.fault;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Fault.Kind;
+import com.stagecast.relay.drill.fault.Fleet.DiskAction;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+
+/** Turns each fault into steps on a {@link Fleet}, and undoes them. It belongs to the director. */
+public final class Injector {
+    private static final long CRASH_LOOP_DOWN_NS = 200 * Timing.MS;
+
+    /** Short enough that a rollback is likely to lose little, and so easy to mistake for a healthy disk. */
+    private static final long COPY_DISKS_EVERY_NS = 4 * Timing.SECOND;
+
+    private final Fleet fleet;
+    private final Timer timer;
+    private final ObjLongConsumer<Node> drain;
+    private final SplittableRandom seeds;
+    private final List<Active> active = new ArrayList<>();
+    private final Set<String> destroyed = new HashSet<>();
+    private final Map<String, Long> silentSinceNs = new HashMap<>();
+    private long staleSendNs;
+
+    /** A fault that has not been undone. */
+    private static final class Active {
+        final Fault fault;
+        final List<Node> victims;
+        final Conditions conditions;
+
+        Active(Fault fault, List<Node> victims, Conditions conditions) {
+            this.fault = fault;
+            this.victims = victims;
+            this.conditions = conditions;
+        }
+    }
+
+    /**
+     * Starts with no fault.
+     *
+     * @param drain asks the cluster to empty a voice server within a time, or with 0 to use it again
+     */
+    public Injector(Fleet fleet, Timer timer, ObjLongConsumer<Node> drain, long seed) {
+        this.drain = drain;
+        this.fleet = fleet;
+        this.timer = timer;
+        seeds = new SplittableRandom(seed);
+    }
+
+    public Injection inject(Fault fault, Audience audience) {
+        return inject(fault, new Picker(fault, fleet, audience, ailing(), seeds.split()).pick());
+    }
+
+    /** Starts a fault on victims of the caller's choice. */
+    public Injection inject(Fault fault, List<Node> victims) {
+        Active started = new Active(fault, victims, Conditions.of(fault, outsiders(victims)));
+        List<String> failedCells = failedCells(fault, victims);
+        List<Node> others = victims.stream()
+                .filter(node -> !failedCells.contains(node.cell()))
+                .toList();
+        boolean tookMajority = silences(fault.kind()) && !Quorums.survive(fleet.nodes(), ailing(), others);
+        active.add(started);
+        victims.forEach(this::imposeConditions);
+        begin(started);
+        return new Injection(victims, failedCells, tookMajority, () -> undo(started));
+    }
+
+    /** Keeps copying the disks of replica groups, so that a rollback has something old to return to. */
+    public void copyDisks() {
+        Set<String> ailing = ailing();
+        fleet.nodes().stream()
+                .filter(node -> (node.has(Role.REGISTRY) || node.has(Role.DIRECTORY)) && !ailing.contains(node.name()))
+                .forEach(node -> fleet.disk(node, DiskAction.COPY));
+        timer.at(timer.nowNs() + COPY_DISKS_EVERY_NS, this::copyDisks);
+    }
+
+    public void destroy(Node node) {
+        destroyed.add(node.name());
+        silence(node, fleet::kill);
+    }
+
+    public boolean isDestroyed(Node node) {
+        return destroyed.contains(node.name());
+    }
+
+    /** The longest that audio went on being sent to a node that was dead. */
+    public long staleSendNs() {
+        measureStaleSends(List.copyOf(silentSinceNs.keySet()));
+        return staleSendNs;
+    }
+
+    private void begin(Active started) {
+        List<Node> victims = started.victims;
+        switch (started.fault.kind()) {
+            case CRASH -> victims.forEach(node -> silence(node, fleet::kill));
+            // A stopped process keeps its ports, so nobody gets a reset. It is killed when the fault ends.
+            case VANISH, PAUSE -> victims.forEach(node -> silence(node, fleet::pause));
+            case DESTROY -> victims.forEach(this::destroy);
+            case POWER_LOSS -> damage(victims, DiskAction.LOSE_UNSYNCED);
+            case DISK_LOSS -> damage(victims, DiskAction.WIPE);
+            case DISK_ROLLBACK -> damage(victims, DiskAction.ROLL_BACK);
+            case CRASH_LOOP -> crashLoop(started);
+            case ROLLING_RESTART -> rollingRestart(started);
+            case SLOW_DISK,
+                    LOSSY,
+                    DELAY,
+                    DEAF_TO_SERVERS,
+                    MUTE_TO_LISTENERS,
+                    CUT_FROM_OTHER_CELLS,
+                    CLOCK_STEP,
+                    FLOOD -> {}
+        }
+    }
+
+    private void undo(Active ended) {
+        if (!active.remove(ended)) {
+            return;
+        }
+        List<Node> victims =
+                ended.victims.stream().filter(node -> !isDestroyed(node)).toList();
+        List<String> names = victims.stream().map(Node::name).toList();
+        measureStaleSends(names);
+        names.forEach(silentSinceNs::remove);
+        for (Node node : victims) {
+            imposeConditions(node);
+            switch (ended.fault.kind()) {
+                case PAUSE -> fleet.resume(node);
+                case VANISH -> restart(node);
+                default -> fleet.start(node);
+            }
+        }
+    }
+
+    private void damage(List<Node> victims, DiskAction action) {
+        victims.forEach(fleet::pause); // All at one moment, before the slower work on each.
+        victims.forEach(node -> silence(node, fleet::kill));
+        victims.forEach(node -> fleet.disk(node, action));
+    }
+
+    private void crashLoop(Active loop) {
+        loop.victims.forEach(fleet::kill);
+        later(loop, CRASH_LOOP_DOWN_NS, () -> {
+            loop.victims.forEach(fleet::start);
+            later(loop, loop.fault.byNs(), () -> crashLoop(loop));
+        });
+    }
+
+    /** One machine at a time, as an operator would: drain its voice server, restart it, and let it settle. */
+    private void rollingRestart(Active roll) {
+        List<List<Node>> machines = roll.victims.stream()
+                .map(Node::machine)
+                .distinct()
+                .sorted()
+                .map(machine -> roll.victims.stream()
+                        .filter(node -> node.machine().equals(machine))
+                        .toList())
+                .toList();
+        for (int i = 0; i < machines.size(); i++) {
+            List<Node> nodes = machines.get(i);
+            List<Node> servers =
+                    nodes.stream().filter(node -> node.has(Role.VOICE)).toList();
+            long turnNs = roll.fault.forNs() / machines.size();
+            later(roll, i * turnNs, () -> {
+                servers.forEach(node -> drain.accept(node, turnNs / 3));
+                timer.at(timer.nowNs() + turnNs / 2, () -> {
+                    nodes.stream().filter(node -> !isDestroyed(node)).forEach(this::restart);
+                    servers.forEach(node -> drain.accept(node, 0));
+                });
+            });
+        }
+    }
+
+    private void restart(Node node) {
+        fleet.kill(node);
+        fleet.start(node);
+    }
+
+    private void later(Active fault, long afterNs, Runnable step) {
+        timer.at(timer.nowNs() + afterNs, () -> {
+            if (active.contains(fault)) {
+                step.run();
+            }
+        });
+    }
+
+    private void silence(Node node, Consumer<Node> how) {
+        silentSinceNs.putIfAbsent(node.name(), timer.nowNs());
+        how.accept(node);
+    }
+
+    private void imposeConditions(Node node) {
+        fleet.impose(
+                node,
+                active.stream()
+                        .filter(each -> each.victims.contains(node))
+                        .map(each -> each.conditions)
+                        .reduce(Conditions::and)
+                        .orElse(Conditions.NONE));
+    }
+
+    private void measureStaleSends(List<String> names) {
+        List<String> silent = names.stream().filter(silentSinceNs::containsKey).toList();
+        if (silent.isEmpty()) {
+            return;
+        }
+        List<Node> senders = fleet.nodes().stream()
+                .filter(node -> node.has(Role.BRIDGE) || node.has(Role.BROKER))
+                .toList();
+        for (Status status : fleet.status(senders, "").values()) {
+            status.audioSentAgoNs().forEach((peer, agoNs) -> {
+                Long sinceNs = silentSinceNs.get(peer);
+                if (sinceNs != null && silent.contains(peer)) {
+                    staleSendNs = Math.max(staleSendNs, timer.nowNs() - agoNs - sinceNs);
+                }
+            });
+        }
+    }
+
+    private Set<String> ailing() {
+        Set<String> names = new HashSet<>(destroyed);
+        active.stream()
+                .filter(each -> each.fault.kind() != Kind.CLOCK_STEP)
+                .forEach(each -> each.victims.forEach(node -> names.add(node.name())));
+        return names;
+    }
+
+    /** Those whom a cut parts from the victims: everybody but the victims and their cells. */
+    private Set<String> outsiders(List<Node> victims) {
+        Set<String> cells = victims.stream().map(Node::cell).collect(Collectors.toSet());
+        return fleet.nodes().stream()
+                .filter(node -> !victims.contains(node) && (node.cell().isEmpty() || !cells.contains(node.cell())))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** A cell is out of service if it is the target, or if it has lost all of its voice servers or bridges. */
+    private List<String> failedCells(Fault fault, List<Node> victims) {
+        if (List.of(Kind.ROLLING_RESTART, Kind.CLOCK_STEP, Kind.SLOW_DISK).contains(fault.kind())) {
+            return List.of();
+        }
+        return victims.stream()
+                .map(Node::cell)
+                .distinct()
+                .sorted()
+                .filter(cell -> !cell.isEmpty()
+                        && (takesAll(victims, Role.VOICE, cell) || takesAll(victims, Role.BRIDGE, cell)))
+                .toList();
+    }
+
+    private boolean takesAll(List<Node> victims, Role role, String cell) {
+        return fleet.nodes().stream()
+                .filter(node -> node.has(role) && node.cell().equals(cell) && !isDestroyed(node))
+                .allMatch(victims::contains);
+    }
+
+    private static boolean silences(Kind kind) {
+        return switch (kind) {
+            case SLOW_DISK, LOSSY, DELAY, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART -> false;
+            default -> true;
+        };
+    }
+}

@@ -1,0 +1,12 @@
+package com.stagecast.relay.drill.fault;
+
+import java.util.Locale;
+
+/** Spells enum constants as scenarios and counters do. */
+final class Names {
+    private Names() {}
+
+    static String of(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,23 @@
+package com.stagecast.relay.drill.fault;
+
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a node says of itself to the rig that started it.
+ *
+ * @param counters keyed {@code ROLE.NAME}
+ * @param leads the replica groups that it believes it leads
+ * @param rooms how many rooms it carries
+ * @param carries whether it is a broker of the room that was asked about
+ * @param audioSentAgoNs how long ago it last sent audio to each other node
+ */
+public record Status(
+        Map<String, Long> counters, Set<Role> leads, long rooms, boolean carries, Map<String, Long> audioSentAgoNs) {
+    public static final Status UNKNOWN = new Status(Map.of(), Set.of(), 0, false, Map.of());
+
+    public static String key(Role role, String counter) {
+        return Names.of(role) + "." + counter;
+    }
+}

@@ -1,0 +1,128 @@
+package com.stagecast.relay.drill.rig;
+
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Audience;
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.fault.Fleet;
+import com.stagecast.relay.drill.fault.Injection;
+import com.stagecast.relay.drill.fault.Injector;
+import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+
+/** What every rig does alike: faults, changes to the cluster, and calls to the registry. */
+public abstract class ClusterRig implements Rig {
+    private final Layout layout;
+    private final Fleet fleet;
+    private final Timer timer;
+    private final Backend backend;
+    private final Injector injector;
+    private final RandomGenerator random;
+    private final List<String> troubles = new CopyOnWriteArrayList<>();
+    private int changes;
+
+    protected ClusterRig(Layout layout, Fleet fleet, Operations operations, Timer timer, long seed) {
+        this.layout = layout;
+        this.fleet = fleet;
+        this.timer = timer;
+        backend = new Backend(operations, timer);
+        injector = new Injector(fleet, timer, this::drain, seed);
+        random = new SplittableRandom(~seed);
+    }
+
+    @Override
+    public final long nowNs() {
+        return timer.nowNs();
+    }
+
+    @Override
+    public final void at(long timeNs, Runnable task) {
+        timer.at(timeNs, task);
+    }
+
+    @Override
+    public final Admin admin() {
+        return backend;
+    }
+
+    @Override
+    public final List<Node> nodes() {
+        return layout.nodes();
+    }
+
+    /** For faults on victims of the caller's own choice. */
+    public final Injector injector() {
+        return injector;
+    }
+
+    @Override
+    public Injection inject(Fault fault, Audience audience) {
+        Injection injection = injector.inject(fault, audience);
+        if (injection.victims().isEmpty() && !fleet.isSpread()) {
+            trouble("at %.1f s no node fitted the fault %s".formatted(nowNs() / 1e9, fault.describe()));
+        }
+        return injection;
+    }
+
+    @Override
+    public final String addCell() {
+        List<Node> added = layout.addCell();
+        added.forEach(this::enrol);
+        return added.getFirst().cell();
+    }
+
+    @Override
+    public final List<Node> replaceServers(String cell, double share) {
+        List<Node> servers = new ArrayList<>(layout.nodes(Role.VOICE, cell));
+        servers.removeIf(injector::isDestroyed);
+        Collections.shuffle(servers, random);
+        List<Node> replaced = List.copyOf(servers.subList(0, (int) Math.round(share * servers.size())));
+        replaced.forEach(injector::destroy);
+        for (Node old : replaced) {
+            enrol(layout.addVoiceServer(cell));
+            change(new Write.RemoveNode(old.name()));
+        }
+        return replaced;
+    }
+
+    @Override
+    public final long staleSendNs() {
+        return injector.staleSendNs();
+    }
+
+    @Override
+    public List<String> troubles() {
+        return List.copyOf(troubles);
+    }
+
+    /** Any thread. */
+    protected final void trouble(String what) {
+        troubles.add(what);
+    }
+
+    private void enrol(Node node) {
+        change(new Write.PutNode(node));
+        fleet.start(node);
+    }
+
+    private void drain(Node node, long withinNs) {
+        change(
+                withinNs == 0
+                        ? new Write.CancelDrain(Write.Target.NODE, node.name())
+                        : new Write.Drain(Write.Target.NODE, node.name(), withinNs / Timing.MS));
+    }
+
+    private void change(Write<?> write) {
+        if (share().directs()) {
+            backend.insist("rig-" + changes++, write, this::trouble);
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package com.stagecast.relay.drill.rig;
+
+import com.stagecast.relay.drill.fault.DelayLine;
+import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Device} on any {@link Port}. It is the SDK's {@link Env}, and the port's {@link Machine}. */
+public final class LinkedDevice implements Device, Env, Machine {
+    /** About what a socket of the default size holds. */
+    private static final int BUFFER_DATAGRAMS = 256;
+
+    private final Port port;
+    private final Timer clock;
+    private final LinkModel model;
+    private final long wallOffsetMs;
+    private final Watcher watcher;
+    private final RandomGenerator luck;
+    private final LinkDirection up;
+    private final LinkDirection down;
+    private final DelayLine outbound;
+    private final DelayLine inbound;
+    private final DelayLine.Outlet toWire = this::transmit;
+    private final DelayLine.Outlet toMachine = (from, bytes, _) -> deliver(from, new Reader(bytes));
+    private final List<Runnable> frozenTasks = new ArrayList<>();
+    private @Nullable Machine machine;
+    private long frozenUntilNs = Long.MIN_VALUE;
+    private long stallFromNs = Long.MAX_VALUE;
+    private long stallUntilNs = Long.MIN_VALUE;
+    private double extraLoss;
+    private long extraDelayNs;
+    private boolean closed;
+
+    public LinkedDevice(Port port, Timer clock, long seed, LinkModel model, long wallOffsetMs, Watcher watcher) {
+        this.port = port;
+        this.clock = clock;
+        this.model = model;
+        this.wallOffsetMs = wallOffsetMs;
+        this.watcher = watcher;
+        luck = new SplittableRandom(seed);
+        up = new LinkDirection(model, luck);
+        down = new LinkDirection(model, luck);
+        outbound = new DelayLine(BUFFER_DATAGRAMS, counters().dropped("device_buffer"));
+        inbound = new DelayLine(BUFFER_DATAGRAMS, counters().dropped("device_buffer"));
+        if (model.stallEveryNs() > 0) {
+            stallFromNs = clock.nowNs() + betweenStallsNs();
+        }
+    }
+
+    @Override
+    public Env env() {
+        return this;
+    }
+
+    @Override
+    public void run(Machine client) {
+        machine = client;
+        port.run(this);
+    }
+
+    @Override
+    public void wake() {
+        port.wake();
+    }
+
+    @Override
+    public void changeAddress() {
+        if (!closed) {
+            port.move(new Ghost(watcher, clock));
+        }
+    }
+
+    @Override
+    public void freeze(long forNs) {
+        frozenUntilNs = clock.nowNs() + forNs;
+    }
+
+    @Override
+    public void impair(double loss, long delayNs) {
+        extraLoss = loss;
+        extraDelayNs = delayNs;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            machine = null;
+            // A goodbye that was just sent is on its way, whatever the device does next.
+            outbound.release(Long.MAX_VALUE - 1, toWire);
+            port.close(new Ghost(watcher, clock));
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        long nowNs = clock.nowNs();
+        int type = typeOf(datagram);
+        if (down.loses() || down.happens(extraLoss)) {
+            watcher.onLost(true, type, nowNs);
+            return;
+        }
+        if (type == Datagram.AUDIO) {
+            watcher.onAudio(false, nowNs);
+        }
+        for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
+            long dueNs = down.dueNs(afterStallNs(nowNs)) + extraDelayNs;
+            if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
+                deliver(from, datagram);
+            } else if (!inbound.hold(dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
+                watcher.onLost(true, type, nowNs);
+            }
+        }
+    }
+
+    @Override
+    public long onTick() {
+        long nowNs = clock.nowNs();
+        long machineDueNs = Long.MAX_VALUE;
+        if (frozenUntilNs <= nowNs) {
+            inbound.release(nowNs, toMachine);
+            while (!frozenTasks.isEmpty()) {
+                frozenTasks.removeFirst().run();
+            }
+            if (machine != null) {
+                machineDueNs = machine.onTick();
+            }
+        }
+        outbound.release(nowNs, toWire);
+        long linkDueNs = Math.min(outbound.nextNs(), frozenUntilNs > nowNs ? frozenUntilNs : inbound.nextNs());
+        return linkDueNs == Long.MAX_VALUE ? machineDueNs : Math.min(machineDueNs, nowNs() + linkDueNs - nowNs);
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        long nowNs = clock.nowNs();
+        if (up.loses() || up.happens(extraLoss)) {
+            watcher.onLost(false, datagram[0], nowNs);
+            return;
+        }
+        for (int copies = up.duplicates() ? 2 : 1; copies > 0; copies--) {
+            long dueNs = up.dueNs(afterStallNs(nowNs)) + extraDelayNs;
+            if (dueNs <= nowNs && outbound.isEmpty()) {
+                transmit(to, datagram, length);
+            } else {
+                outbound.hold(dueNs, to, datagram, 0, length);
+            }
+        }
+    }
+
+    private void transmit(Address to, byte[] datagram, int length) {
+        port.env().send(to, datagram, length);
+    }
+
+    private void deliver(Address from, Reader datagram) {
+        if (machine != null) {
+            machine.onDatagram(from, datagram);
+        }
+    }
+
+    /** When something that is on the link now may go on. */
+    private long afterStallNs(long nowNs) {
+        while (nowNs >= stallFromNs) {
+            stallUntilNs = stallFromNs + model.stallNs();
+            watcher.onStall(stallFromNs, stallUntilNs);
+            stallFromNs = stallUntilNs + betweenStallsNs();
+        }
+        return Math.max(nowNs, stallUntilNs);
+    }
+
+    private long betweenStallsNs() {
+        return 1 + (long) (luck.nextExponential() * model.stallEveryNs());
+    }
+
+    private static int typeOf(Reader datagram) {
+        return datagram.remaining() == 0 ? 0 : datagram.array()[datagram.position()];
+    }
+
+    @Override
+    public long nowNs() {
+        return port.env().nowNs();
+    }
+
+    @Override
+    public long wallMs() {
+        return port.env().wallMs() + wallOffsetMs;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return port.env().random();
+    }
+
+    @Override
+    public void post(Runnable task) {
+        port.env().post(() -> {
+            if (frozenUntilNs > clock.nowNs()) {
+                frozenTasks.add(task);
+            } else if (!closed) {
+                task.run();
+            }
+        });
+    }
+
+    @Override
+    public Counters counters() {
+        return port.env().counters();
+    }
+
+    /** Listens at an address that was given up, for audio that should have stopped. */
+    private record Ghost(Watcher watcher, Timer clock) implements Machine {
+        @Override
+        public void onDatagram(Address from, Reader datagram) {
+            if (typeOf(datagram) == Datagram.AUDIO) {
+                watcher.onAudio(true, clock.nowNs());
+            }
+        }
+
+        @Override
+        public long onTick() {
+            return Long.MAX_VALUE;
+        }
+    }
+}

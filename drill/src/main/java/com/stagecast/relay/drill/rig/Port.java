@@ -1,0 +1,23 @@
+package com.stagecast.relay.drill.rig;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** A client's socket and thread, simulated or real, with a perfect link. */
+public interface Port {
+    /** How long an address that was given up is watched: longer than any server may go on sending to it. */
+    long HAUNT_NS = 15 * Timing.SECOND;
+
+    Env env();
+
+    void run(Machine machine);
+
+    void wake();
+
+    /** Takes a new address, and may leave the ghost at the old one for {@link #HAUNT_NS}. */
+    void move(Machine ghost);
+
+    /** Stops the machine, and may leave the ghost at its address for {@link #HAUNT_NS}. */
+    void close(Machine ghost);
+}

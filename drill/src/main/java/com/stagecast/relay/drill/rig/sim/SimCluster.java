@@ -1,0 +1,218 @@
+package com.stagecast.relay.drill.rig.sim;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.drill.fault.Fleet;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Readiness;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A whole cluster of the shipped roles in virtual time, with {@link SimGroup} in place of Raft. A test uses it so:
+ *
+ * <pre>{@code
+ * SimCluster cluster = SimCluster.start(Scale.of(2, 2, 100), seed);
+ * cluster.ok(new Write.CreateRoom("final"));
+ * SimProcess phone = cluster.client();
+ * phone.run(new ListenerMachine(phone, cluster.relay(), cluster.token("ann", "final", LISTENER), options, events));
+ * cluster.fleet().kill(cluster.nodes(Role.BROKER).getFirst().node());
+ * cluster.world().runFor(Timing.SECOND);
+ * }</pre>
+ */
+public final class SimCluster implements Operations {
+    private static final int FIRST_NODE_IP = 0x0a000001;
+    private static final int FIRST_CLIENT_IP = 0x64400001;
+    private static final int PORT = 7000;
+    private static final long LAN_DELAY_NS = Timing.MS / 10;
+    private static final long READY_WITHIN_NS = 30 * Timing.SECOND;
+
+    /** A little longer than the registry takes to answer at worst. */
+    private static final long CALL_TIMEOUT_NS = 6 * Timing.SECOND;
+
+    private final World world;
+    private final Layout layout;
+    private final Minter minter;
+    private final SimFleet fleet;
+    private final Relay relay;
+    private final SimProcess backend;
+    private int nodesPlaced;
+    private int clientsPlaced;
+    private int calls;
+
+    /** Lays the cluster out and starts none of it. */
+    public SimCluster(Scale scale, long seed) {
+        world = new World(seed);
+        world.setNetwork((_, _, _, arriveAfterNs) ->
+                arriveAfterNs.accept(LAN_DELAY_NS + world.random().nextLong(LAN_DELAY_NS / 4)));
+        layout = new Layout(
+                scale,
+                (_, cell, rank, region) ->
+                        Layout.Site.shared(cell, rank, region, Address.ipv4(FIRST_NODE_IP + nodesPlaced++, PORT)));
+        SigningKey clusterKey = SigningKey.generate(world.random());
+        minter = new Minter(SigningKey.generate(world.random()));
+        fleet = new SimFleet(world, layout, clusterKey, new JwksTokens(minter.jwks()));
+        relay = new Relay(layout.doors(), new Trust(clusterKey.publicKey()));
+        backend = client();
+    }
+
+    /** Starts every node, and runs until the cluster is ready. */
+    public static SimCluster start(Scale scale, long seed) {
+        SimCluster cluster = new SimCluster(scale, seed);
+        cluster.layout.nodes().forEach(cluster.fleet::start);
+        List<String> awaited = List.of("the registry");
+        while (!awaited.isEmpty()) {
+            if (cluster.world.nowNs() > READY_WITHIN_NS) {
+                throw new IllegalStateException("with seed " + seed + " these never became ready: " + awaited);
+            }
+            cluster.world.runFor(Timing.SECOND / 4);
+            if (cluster.call(new Read.GetCluster()) instanceof Answer.Ok<ClusterInfo> ok) {
+                awaited = Readiness.awaited(ok.value());
+            }
+        }
+        return cluster;
+    }
+
+    public World world() {
+        return world;
+    }
+
+    /** Starts, kills, pauses and impairs nodes. */
+    public Fleet fleet() {
+        return fleet;
+    }
+
+    public Layout layout() {
+        return layout;
+    }
+
+    public Relay relay() {
+        return relay;
+    }
+
+    public SimNode node(String name) {
+        return fleet.get(name);
+    }
+
+    public List<SimNode> nodes(Role role) {
+        return layout.nodes().stream()
+                .filter(node -> node.has(role))
+                .map(node -> node(node.name()))
+                .toList();
+    }
+
+    /** A process for a client, at an address of its own. */
+    public SimProcess client() {
+        return world.spawn(freshAddress());
+    }
+
+    public Address freshAddress() {
+        return Address.ipv4(FIRST_CLIENT_IP + clientsPlaced++, PORT);
+    }
+
+    /** The true time of day. */
+    public long wallMs() {
+        return backend.wallMs();
+    }
+
+    /** Good for a day. */
+    public String token(String participant, String room, Claims.Access access) {
+        return token(new Claims(participant, room, access, wallMs(), wallMs() + TimeUnit.DAYS.toMillis(1)));
+    }
+
+    public String token(Claims claims) {
+        return minter.mint(claims);
+    }
+
+    /** Makes one call and runs the world until it is answered. */
+    public <A> Answer<A> call(Request<A> request) {
+        return await("call-" + calls++, request);
+    }
+
+    /** Like {@link #call(Request)}, but retries for a while if the outcome is open, and throws unless it succeeds. */
+    public <A> A ok(Request<A> request) {
+        String requestId = "call-" + calls++;
+        long untilNs = world.nowNs() + READY_WITHIN_NS;
+        while (true) {
+            switch (await(requestId, request)) {
+                case Answer.Ok<A> ok -> {
+                    return ok.value();
+                }
+                case Answer.Failed<A> failed -> {
+                    if (!failed.problem().isRetryable() || world.nowNs() > untilNs) {
+                        throw new IllegalStateException(request + " failed: " + failed);
+                    }
+                    world.runFor(Timing.SECOND / 10);
+                }
+            }
+        }
+    }
+
+    /** Calls a member of the registry at random, passing over those that a load balancer would see are down. */
+    @Override
+    public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+        List<SimNode> members =
+                nodes(Role.REGISTRY).stream().filter(this::isReachable).toList();
+        boolean[] answered = {false};
+        Consumer<Answer<A>> once = answer -> world.after(LAN_DELAY_NS, () -> {
+            if (!answered[0]) {
+                answered[0] = true;
+                done.accept(answer);
+            }
+        });
+        Runnable fail = () -> once.accept(new Answer.Failed<>(Problem.UNAVAILABLE, "no member answered"));
+        if (members.isEmpty()) {
+            fail.run();
+            return;
+        }
+        SimNode member = members.get(world.random().nextInt(members.size()));
+        Operations registry = member.machine(Operations.class);
+        member.process().post(() -> registry.call(request instanceof Read ? "" : requestId, request, once));
+        failIfLost(member, registry, world.nowNs() + CALL_TIMEOUT_NS, answered, fail);
+    }
+
+    private void failIfLost(SimNode member, Operations asked, long untilNs, boolean[] answered, Runnable fail) {
+        world.after(Timing.SECOND / 4, () -> {
+            if (!answered[0]) {
+                if (world.nowNs() > untilNs
+                        || !isReachable(member)
+                        || !member.machine(Operations.class).equals(asked)) {
+                    fail.run();
+                } else {
+                    failIfLost(member, asked, untilNs, answered, fail);
+                }
+            }
+        });
+    }
+
+    private boolean isReachable(SimNode member) {
+        return member.isRunning()
+                && !member.conditions().deafToServers()
+                && member.conditions().cutFrom().isEmpty();
+    }
+
+    private <A> Answer<A> await(String requestId, Request<A> request) {
+        List<Answer<A>> answers = new ArrayList<>();
+        call(requestId, request, answers::add);
+        world.runUntil(() -> !answers.isEmpty(), 2 * CALL_TIMEOUT_NS);
+        return answers.getFirst();
+    }
+}

@@ -1,0 +1,230 @@
+package com.stagecast.relay.drill.rig.sim;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.drill.fault.Fleet.DiskAction;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sim.World;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a {@link SimGroup}: its disk, and what its present life believes. */
+final class SimMember {
+    private static final long GIVE_UP_ON_LEADER_NS = Timing.SECOND;
+    private static final int MAX_IN_FLIGHT = 1024;
+    private static final Disk EMPTY = new Disk(0, new byte[0]);
+
+    private final World world;
+    private final SimGroup group;
+    private final Node node;
+    private Disk disk = EMPTY;
+    private Disk copy = EMPTY;
+    private int stored;
+    private boolean votes = true;
+    private @Nullable Life life;
+
+    /** A snapshot, and how many entries went into it. */
+    private record Disk(int index, byte[] snapshot) {}
+
+    /** A command that awaits its outcome. */
+    static final class Submission {
+        final byte[] command;
+        final Consumer<Outcome> done;
+
+        /** Its place in the log, once it is committed. */
+        int index = -1;
+
+        Submission(byte[] command, Consumer<Outcome> done) {
+            this.command = command;
+            this.done = done;
+        }
+    }
+
+    SimMember(World world, SimGroup group, Node node) {
+        this.world = world;
+        this.group = group;
+        this.node = node;
+    }
+
+    Node node() {
+        return node;
+    }
+
+    int stored() {
+        return stored;
+    }
+
+    /** A member whose disk is old or empty has no vote until a leader has brought it up to date. */
+    boolean votes() {
+        return votes;
+    }
+
+    ReplicatedLog open(Env env, ReplicatedState state) {
+        Life born = new Life(env, state);
+        Disk found = disk;
+        env.post(() -> born.restore(found));
+        life = born;
+        return born;
+    }
+
+    void die() {
+        life = null;
+        group.resign(this);
+    }
+
+    void disk(DiskAction action) {
+        switch (action) {
+            case COPY -> copy = disk;
+            case ROLL_BACK, WIPE -> {
+                disk = action == DiskAction.WIPE ? EMPTY : copy;
+                stored = disk.index;
+                votes = false;
+            }
+            case LOSE_UNSYNCED -> {} // An entry counts as stored only once it is synced.
+        }
+    }
+
+    /** The leader's heartbeat, with how much is committed. */
+    void hear(SimMember leader, int committed, long afterNs) {
+        stored = committed;
+        votes = true;
+        Life current = life;
+        if (current == null) {
+            return;
+        }
+        current.heardNs = world.nowNs();
+        if (current.applied < committed || current.leader != leader) {
+            Disk offered = leader.disk;
+            world.after(afterNs, () -> current.env.post(() -> current.follow(leader, committed, offered)));
+        }
+    }
+
+    /** Starts a new term, in which nothing of an earlier one is answered. */
+    void abandon() {
+        Life current = life;
+        if (current != null) {
+            current.leader = null;
+            current.giveUp();
+        }
+    }
+
+    void checkTimeout() {
+        if (life != null && life.leader != null && world.nowNs() - life.heardNs > GIVE_UP_ON_LEADER_NS) {
+            group.resign(this);
+            abandon();
+        }
+    }
+
+    private final class Life implements ReplicatedLog {
+        private final Env env;
+        private final ReplicatedState state;
+        private final Deque<Submission> waiting = new ArrayDeque<>();
+        private @Nullable SimMember leader;
+        private long heardNs;
+        private int applied;
+        private int snapshotAt;
+
+        Life(Env env, ReplicatedState state) {
+            this.env = env;
+            this.state = state;
+            planSnapshot();
+        }
+
+        @Override
+        public void submit(byte[] command, Consumer<Outcome> done) {
+            if (!isLeader() || waiting.size() >= MAX_IN_FLIGHT) {
+                env.post(() -> done.accept(new Outcome.Refused()));
+                return;
+            }
+            Submission submission = new Submission(command.clone(), done);
+            waiting.add(submission);
+            group.propose(SimMember.this, submission);
+        }
+
+        @Override
+        public boolean isLeader() {
+            return leader == SimMember.this;
+        }
+
+        @Override
+        public @Nullable String leader() {
+            return leader == null ? null : leader.node.name();
+        }
+
+        void follow(SimMember newLeader, int committed, Disk offered) {
+            if (newLeader != SimMember.this) {
+                giveUp();
+                if (offered.index > applied + 2) {
+                    restore(offered);
+                    disk = offered;
+                }
+            }
+            while (applied < committed) {
+                applyNext();
+            }
+            leader = newLeader;
+        }
+
+        private void applyNext() {
+            int index = applied++;
+            byte[] result = state.apply(group.entry(index));
+            group.check(node, index, result);
+            if (applied >= snapshotAt) {
+                takeSnapshot();
+            }
+            if (!waiting.isEmpty() && waiting.element().index == index) {
+                waiting.remove().done.accept(new Outcome.Applied(result));
+            }
+        }
+
+        void giveUp() {
+            while (!waiting.isEmpty()) {
+                Submission lost = waiting.remove();
+                env.post(() -> lost.done.accept(new Outcome.Unknown()));
+            }
+        }
+
+        /** It is written out later, as another thread would, which shows up a snapshot that shares live state. */
+        private void takeSnapshot() {
+            ReplicatedState.Snapshot snapshot = state.snapshot();
+            int index = applied;
+            planSnapshot();
+            world.after(world.random().nextLong(200 * Timing.MS), () -> {
+                if (life == this && index > disk.index) {
+                    ByteArrayOutputStream out = new ByteArrayOutputStream();
+                    try {
+                        snapshot.writeTo(out);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    disk = new Disk(index, out.toByteArray());
+                }
+            });
+        }
+
+        /** Far more often than in production, so that short runs restore from snapshots too. */
+        private void planSnapshot() {
+            snapshotAt = applied + 1 + world.random().nextInt(12 + applied / 2);
+        }
+
+        void restore(Disk from) {
+            if (from.index > applied) {
+                try {
+                    state.restore(new ByteArrayInputStream(from.snapshot));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                applied = from.index;
+            }
+        }
+    }
+}

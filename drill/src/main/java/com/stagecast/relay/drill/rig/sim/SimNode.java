@@ -1,0 +1,158 @@
+package com.stagecast.relay.drill.rig.sim;
+
+import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.token.Tokens;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.fault.Harness;
+import com.stagecast.relay.drill.fault.Status;
+import com.stagecast.relay.drill.rig.Tally;
+import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.media.bridge.Bridge;
+import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.SimProcess;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a {@link SimCluster}, through all of its lives. It has one role. */
+public final class SimNode {
+    private final Node node;
+    private final Provision provision;
+    private final List<Node> seeds;
+    private final Tokens tokens;
+    private final @Nullable SimMember member;
+    private final Tally tally = new Tally();
+    private Conditions conditions = Conditions.NONE;
+    private @Nullable Life life;
+    private @Nullable Machine machine;
+    private boolean paused;
+
+    private record Life(SimProcess process, Harness harness) {}
+
+    SimNode(Node node, Provision provision, List<Node> seeds, Tokens tokens, @Nullable SimMember member) {
+        this.node = node;
+        this.provision = provision;
+        this.seeds = seeds;
+        this.tokens = tokens;
+        this.member = member;
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    public boolean isAlive() {
+        return life != null;
+    }
+
+    /** Alive and not paused. */
+    public boolean isRunning() {
+        return life != null && !paused;
+    }
+
+    public SimProcess process() {
+        return Objects.requireNonNull(life, () -> node.name() + " is down").process;
+    }
+
+    /** The role of its present life. */
+    public <M> M machine(Class<M> type) {
+        return type.cast(Objects.requireNonNull(machine, () -> node.name() + " is down"));
+    }
+
+    /** A counter of its role, over all of its lives. */
+    public long counter(String name) {
+        return usage().counters().getOrDefault(Status.key(role(), name), 0L);
+    }
+
+    public Status status(String room) {
+        return life == null ? Status.UNKNOWN : life.harness.status(room);
+    }
+
+    Usage usage() {
+        return tally.with(new Usage(status("").counters(), 0));
+    }
+
+    Role role() {
+        return node.roles().getFirst();
+    }
+
+    Conditions conditions() {
+        return conditions;
+    }
+
+    @Nullable
+    SimMember member() {
+        return member;
+    }
+
+    void start(SimProcess process, Harness harness) {
+        life = new Life(process, harness);
+        harness.impose(conditions);
+        NodeContext context = new NodeContext(
+                process, node, provision.identity(), provision.cellKey(), provision.coreKey(), seeds, tokens);
+        process.run(harness.wrap(role(), context, faulty -> {
+            Machine built = build(faulty, harness);
+            machine = built;
+            return built;
+        }));
+    }
+
+    private Machine build(NodeContext context, Harness harness) {
+        ReplicatedLog.Opener opener =
+                harness.watch(role(), state -> Objects.requireNonNull(member).open(context.env(), state));
+        return switch (role()) {
+            case VOICE -> new Mesh(context, role());
+            case BRIDGE -> new Bridge(context);
+            case BROKER -> new Broker(context);
+            case REGISTRY -> new Mesh(context, role());
+            case DIRECTORY -> new RoomServer(context, opener);
+        };
+    }
+
+    void kill() {
+        if (life == null) {
+            return;
+        }
+        tally.add(new Usage(status("").counters(), 0));
+        process().kill();
+        life = null;
+        machine = null;
+        paused = false;
+        if (member != null) {
+            member.die();
+        }
+    }
+
+    void setPaused(boolean stop) {
+        if (life != null && paused != stop) {
+            paused = stop;
+            if (stop) {
+                life.process.pause();
+            } else {
+                life.process.resume();
+            }
+        }
+    }
+
+    void impose(Conditions imposed) {
+        conditions = imposed;
+        if (life != null) {
+            life.harness.impose(imposed);
+        }
+    }
+
+    void meet(Map<Address, Node> ports) {
+        if (life != null) {
+            life.harness.meet(ports);
+        }
+    }
+}
