@@ -1,0 +1,210 @@
+package com.stagecast.relay.control.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.core.directory.DirectoryMessage.Committed;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DirectoryTest implements Directory.Watcher {
+    private static final long ROOM = 7;
+    private static final Seat ANA = new Seat(ROOM, "ana");
+    private static final Seat BO = new Seat(ROOM, "bo");
+
+    /** What the first release wrote. These never change: a new format gets fixtures of its own. */
+    private static final String FORMAT_1_ENTRY =
+            "0101016300000000000000030201610101010703616e610a0201620201020703616e61140802637914050201630301010702626f1e03010304010806";
+
+    private static final String FORMAT_1_SNAPSHOT =
+            "0103050102016101000000000000000101010703616e61140162020000000000000001010001070203616e611401020002626f1e0001";
+
+    private final List<String> events = new ArrayList<>();
+    private final Directory directory = new Directory(this, 8);
+
+    @Override
+    public void onPresence(long sequence, PresenceLog.Event event) {
+        events.add(sequence + (event.present() ? " +" : " -") + event.participant() + event.generation());
+    }
+
+    @Override
+    public void onReplaced(Tenure loser, Seat.At winner) {}
+
+    @BeforeEach
+    void openTwoServers() {
+        apply(directory, new Command.Open("a", 1), new Command.Open("b", 1));
+    }
+
+    @Test
+    void keepsTheHighestGenerationInWhateverOrderTheyLand() {
+        claim("a", ANA.at(20));
+        claim("b", ANA.at(10));
+        assertThat(directory.verdict(ANA.at(10))).isEqualTo(20);
+        assertThat(serverOf(ANA)).isEqualTo("a");
+
+        claim("b", ANA.at(30));
+        assertThat(serverOf(ANA)).isEqualTo("b");
+        assertThat(directory.tenure("a").replaced(9)).containsExactly(ANA.at(30));
+
+        claim("a", ANA.at(0));
+        assertThat(directory.tenure("a").replaced(9)).isEmpty();
+        assertThat(directory.listed(ROOM)).containsOnlyKeys("ana");
+        assertThat(events).containsExactly("1 +ana20", "2 +ana30");
+    }
+
+    @Test
+    void appliesEachBatchOnceAndInOrder() {
+        Command join = new Command.Batch("a", 1, 1, List.of(ANA.at(10)));
+        Command leave = new Command.Batch("a", 1, 2, List.of(ANA.at(0)));
+        apply(directory, leave, join, join, new Command.Open("a", 1), leave, join);
+
+        assertThat(events).containsExactly("1 +ana10", "2 -ana10");
+    }
+
+    @Test
+    void listsAListenerOnceAndThroughoutWhileItMovesToItsStandby() {
+        claim("a", ANA.at(10));
+        claim("b", ANA.at(10));
+        assertThat(directory.listedCount()).isEqualTo(1);
+        claim("a", ANA.at(10));
+        claim("a", ANA.at(0));
+
+        assertThat(serverOf(ANA)).isEqualTo("b");
+        assertThat(events).containsExactly("1 +ana10");
+    }
+
+    @Test
+    void unlistsTheListenersOfADeadOrRestartedServerAndIgnoresItsLateBatches() {
+        claim("a", ANA.at(10));
+        claim("b", BO.at(10));
+        apply(directory, new Command.Expire(List.of(1L)), new Command.Open("b", 2));
+        apply(directory, new Command.Batch("a", 1, 2, List.of(ANA.at(10))));
+        apply(directory, new Command.Batch("b", 2, 1, List.of(BO.at(10))));
+
+        assertThat(directory.listed(ROOM)).isEmpty();
+        assertThat(directory.assignment(ROOM, "ana").generation()).isEqualTo(10);
+    }
+
+    @Test
+    void keepsAnUnclaimedAssignmentForSixWholeSweepsAndThenNothingOfIt() throws IOException {
+        int emptyBytes = snapshot(directory).length;
+        claim("a", ANA.at(10));
+        claim("a", ANA.at(0));
+        Stream.generate(Command.Sweep::new).limit(6).forEach(sweep -> apply(directory, sweep));
+        assertThat(directory.assignment(ROOM, "ana")).isNotNull();
+
+        apply(directory, new Command.Sweep());
+        assertThat(directory.rooms()).isEmpty();
+        assertThat(snapshot(directory)).hasSize(emptyBytes);
+    }
+
+    @Test
+    void turnsNewcomersAwayWhenFullButStillTakesThoseItKnows() {
+        for (int i = 0; i < 8; i++) {
+            claim("a", new Seat(ROOM, "p" + i).at(10));
+        }
+        claim("a", ANA.at(10), new Seat(ROOM, "p0").at(20));
+
+        assertThat(directory.verdict(ANA.at(10))).isEqualTo(Committed.FULL);
+        assertThat(directory.verdict(new Seat(ROOM, "p0").at(20))).isZero();
+    }
+
+    @Test
+    void goesOnFromASnapshotExactlyAsFromTheLogAndKeepsItsCountsRight() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Directory copy = new Directory(this, 8);
+        for (int step = 0; step < 20_000; step++) {
+            if (step % 50 == 0) {
+                copy.restore(new ByteArrayInputStream(snapshot(directory)));
+            }
+            Command command = randomCommand(random, step);
+            apply(directory, command);
+            apply(copy, command);
+
+            List<Assignment> listed = directory.rooms().stream()
+                    .flatMap(room -> directory.listed(room).values().stream())
+                    .toList();
+            assertThat(snapshot(copy)).isEqualTo(snapshot(directory));
+            assertThat(copy.assignmentCount()).isEqualTo(directory.assignmentCount());
+            assertThat(directory.listedCount()).isEqualTo(listed.size());
+            assertThat(directory.tenures().stream().mapToInt(Tenure::claims).sum())
+                    .isEqualTo(listed.stream()
+                            .mapToInt(each -> each.holders().size())
+                            .sum());
+        }
+    }
+
+    @Test
+    void readsAndWritesTheFirstFormat() throws IOException {
+        Writer entry = Command.newEntry();
+        Stream.of(
+                        new Command.Open("c", 3),
+                        new Command.Batch("a", 1, 1, List.of(ANA.at(10))),
+                        new Command.Batch("b", 2, 1, List.of(ANA.at(20), new Seat(8, "cy").at(20))),
+                        new Command.Sweep(),
+                        new Command.Batch("c", 3, 1, List.of(BO.at(30))),
+                        new Command.Expire(List.of(3L)),
+                        new Command.EndRooms(List.of(8L)),
+                        new Command.Read())
+                .forEach(command -> command.write(entry));
+        directory.apply(entry.toBytes());
+        assertThat(HexFormat.of().formatHex(entry.toBytes())).isEqualTo(FORMAT_1_ENTRY);
+        assertThat(HexFormat.of().formatHex(snapshot(directory))).isEqualTo(FORMAT_1_SNAPSHOT);
+
+        directory.restore(new ByteArrayInputStream(HexFormat.of().parseHex(FORMAT_1_SNAPSHOT)));
+        assertThat(serverOf(ANA)).isEqualTo("b");
+        assertThat(directory.assignment(ROOM, "bo").generation()).isEqualTo(30);
+        assertThatIOException()
+                .isThrownBy(() -> directory.restore(new ByteArrayInputStream(new byte[] {2})))
+                .withMessageContaining("format 2");
+    }
+
+    private Command randomCommand(SplittableRandom random, int step) {
+        String server = "s" + random.nextInt(3);
+        Tenure tenure = directory.tenure(server);
+        Seat seat = new Seat(random.nextInt(2), "p" + random.nextInt(5));
+        return switch (tenure == null ? 0 : random.nextInt(30)) {
+            case 0 -> new Command.Open(server, random.nextLong());
+            case 1 -> new Command.Expire(List.of(tenure.id()));
+            case 2 -> new Command.EndRooms(List.of(seat.room()));
+            case 3, 4, 5, 6 -> new Command.Sweep();
+            default -> nextBatch(server, seat.at(random.nextInt(3) == 0 ? 0 : 2 + step / 40 + random.nextInt(2)));
+        };
+    }
+
+    private Command nextBatch(String server, Seat.At... seats) {
+        Tenure tenure = directory.tenure(server);
+        return new Command.Batch(server, tenure.id(), tenure.lastBatch() + 1, List.of(seats));
+    }
+
+    private void claim(String server, Seat.At... seats) {
+        apply(directory, nextBatch(server, seats));
+    }
+
+    private String serverOf(Seat seat) {
+        return directory.assignment(seat.room(), seat.participant()).server();
+    }
+
+    private static void apply(Directory to, Command... commands) {
+        Writer entry = Command.newEntry();
+        Stream.of(commands).forEach(command -> command.write(entry));
+        to.apply(entry.toBytes());
+    }
+
+    private static byte[] snapshot(Directory of) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        of.snapshot().writeTo(out);
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,129 @@
+package com.stagecast.relay.core.token;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.util.Base64URL;
+import com.stagecast.relay.core.token.Tokens.BadTokenException;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JwksTokensTest {
+    private static final long NOW_MS = 1_800_000_000_000L;
+    private static final Claims ANA =
+            new Claims("ana", "Finale été 決勝 100%", Claims.Access.LISTENER, NOW_MS, NOW_MS + 600_000);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final SigningKey key = SigningKey.generate(random);
+    private final Minter minter = new Minter(key);
+    private final JwksTokens tokens = new JwksTokens(minter.jwks());
+
+    /** The fixtures were made by jose 6.3.3 from npm, as docs/tokens.md shows: one token for each algorithm. */
+    @Test
+    void acceptsTokensFromAStockLibraryOfAnotherLanguage() throws Exception {
+        tokens.replaceKeys(fixture("jwks.json"));
+        List<String> minted = fixture("tokens.txt").lines().toList();
+
+        assertThat(minted).hasSize(4);
+        for (String token : minted) {
+            assertThat(tokens.verify(token, NOW_MS)).isEqualTo(ANA);
+            assertBad(token.substring(0, token.length() - 8) + "AAAAAAAA", "signature is wrong");
+        }
+    }
+
+    @Test
+    void allowsAMinuteEitherWayForTheIssuersClock() throws Exception {
+        Claims claims = tokens.verify(minter.mint(ANA), NOW_MS - 60_000);
+
+        assertThat(claims.isExpired(ANA.expiresAtMs() + 60_000)).isFalse();
+        assertThat(claims.isExpired(ANA.expiresAtMs() + 60_001)).isTrue();
+        assertThatThrownBy(() -> tokens.verify(minter.mint(ANA), NOW_MS - 60_001))
+                .hasMessageContaining("future");
+    }
+
+    @Test
+    void swapsKeysWhileRunningAndKeepsTheOldOnesIfTheNewAreUnusable() throws Exception {
+        Minter next = new Minter(SigningKey.generate(random));
+        assertBad(next.mint(ANA), "no trusted key");
+
+        tokens.replaceKeys(next.jwks());
+        assertBad(minter.mint(ANA), "no trusted key");
+        for (String unusable : List.of(
+                "",
+                "null",
+                "{\"keys\":[]}",
+                "{\"keys\":[" + next.privateJwk() + "]}",
+                "{\"keys\":[{\"kty\":\"oct\",\"k\":\"AAAA\"}]}",
+                "{\"keys\":[{\"kty\":\"OKP\",\"crv\":\"Ed25519\",\"x\":\"AAAA\"}]}")) {
+            assertThatIllegalArgumentException().isThrownBy(() -> tokens.replaceKeys(unusable));
+        }
+        assertThat(tokens.verify(next.mint(ANA), NOW_MS)).isEqualTo(ANA);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"alg":"none"}                | {"sub":"a","room":"r","role":"listener","exp":1}      | not a signed JWT
+            {"alg":"HS256"}               | {"sub":"a","room":"r","role":"listener","exp":1}      | no trusted key
+            {"alg":"EdDSA","crit":["x"]}  | {"sub":"a","room":"r","role":"listener","exp":1}      | 'crit'
+            null                          | {"sub":"a","room":"r","role":"listener","exp":1}      | not a signed JWT
+            {"alg":"EdDSA"}               | {"room":"r","role":"listener","exp":1}                | no 'sub'
+            {"alg":"EdDSA"}               | {"sub":"a","role":"speaker","exp":1}                  | no 'room'
+            {"alg":"EdDSA"}               | {"sub":"a","room":"r","role":"listener"}              | no 'exp'
+            {"alg":"EdDSA"}               | {"sub":"a","room":"r","role":"owner","exp":1}         | 'role'
+            {"alg":"EdDSA"}               | {"sub":"a","room":7,"role":"listener","exp":1}        | wrong type
+            {"alg":"EdDSA"}               | []                                                    | no 'role'
+            {"alg":"EdDSA"}               | {"sub":"a ","room":"r","role":"listener","exp":1}     | a participant's name
+            {"alg":"EdDSA"}               | {"sub":"a","role":"admin","exp":1,"nbf":1800000061}   | not valid yet
+            """)
+    void namesWhatIsWrongWithAToken(String header, String claims, String cause) {
+        assertBad(signed(header, claims), cause);
+    }
+
+    @Test
+    void throwsNothingElseWhateverIsSigned() {
+        byte[] good = """
+                {"alg":"EdDSA","typ":"JWT"} {"sub":"a","room":"r","role":"listener","exp":1,"iat":2}\
+                """.getBytes(US_ASCII);
+        int refused = 0;
+        for (int i = 0; i < 3000; i++) {
+            byte[] damaged = good.clone();
+            damaged[random.nextInt(good.length)] = (byte) random.nextInt(128);
+            String text = new String(damaged, US_ASCII);
+            try {
+                tokens.verify(signed(text.substring(0, 27), text.substring(27)), NOW_MS);
+            } catch (BadTokenException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(2000, 2999);
+    }
+
+    private void assertBad(String token, String cause) {
+        assertThatThrownBy(() -> tokens.verify(token, NOW_MS))
+                .isInstanceOf(BadTokenException.class)
+                .hasMessageContaining(cause);
+    }
+
+    private String signed(String header, String claims) {
+        String input = Base64URL.encode(header) + "." + Base64URL.encode(claims);
+        byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
+        Ed25519.sign(key.secret(), 0, input.getBytes(US_ASCII), 0, input.length(), signature, 0);
+        return input + "." + Base64URL.encode(signature);
+    }
+
+    private static String fixture(String name) throws IOException {
+        try (InputStream in = JwksTokensTest.class.getResourceAsStream("/jose/" + name)) {
+            return new String(in.readAllBytes(), UTF_8);
+        }
+    }
+}
