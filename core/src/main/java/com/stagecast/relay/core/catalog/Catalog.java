@@ -117,6 +117,10 @@ public final class Catalog {
         return evictions.get(Eviction.key(room, participant));
     }
 
+    public int evictionCount() {
+        return evictions.size();
+    }
+
     private void put(Entry entry) {
         switch (entry) {
             case Node node -> nodes.put(node.name(), node);

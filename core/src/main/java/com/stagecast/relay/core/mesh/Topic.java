@@ -15,5 +15,7 @@ public enum Topic {
     /** Between a voice server and its cell's directory. */
     DIRECTORY,
     /** Between voice servers of one cell. */
-    PEER
+    PEER,
+    /** Commands that a member of the registry hands to its leader. */
+    PROPOSAL
 }

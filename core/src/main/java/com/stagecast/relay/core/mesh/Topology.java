@@ -13,7 +13,7 @@ final class Topology {
                 && mayDial(role, self.cell(), otherRole, other.cell())
                 && switch (otherRole) {
                     case BROKER -> (role == Role.BRIDGE) == (self.lane() == other.lane());
-                    case VOICE -> !self.name().equals(other.name());
+                    case VOICE, REGISTRY -> role != otherRole || !self.name().equals(other.name());
                     default -> true;
                 };
     }
@@ -24,7 +24,7 @@ final class Topology {
             case VOICE, BRIDGE -> from == Role.VOICE && sameCell;
             case DIRECTORY -> (from == Role.VOICE || from == Role.BRIDGE) && sameCell;
             case BROKER -> from == Role.BRIDGE || from == Role.BROKER;
-            case REGISTRY -> from == Role.DIRECTORY || from == Role.BROKER;
+            case REGISTRY -> from == Role.DIRECTORY || from == Role.BROKER || from == Role.REGISTRY;
         };
     }
 

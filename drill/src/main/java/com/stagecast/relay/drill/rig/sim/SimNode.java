@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
@@ -113,7 +114,7 @@ public final class SimNode {
             case VOICE -> new Mesh(context, role());
             case BRIDGE -> new Bridge(context);
             case BROKER -> new Broker(context);
-            case REGISTRY -> new Mesh(context, role());
+            case REGISTRY -> new Registry(context, opener);
             case DIRECTORY -> new RoomServer(context, opener);
         };
     }

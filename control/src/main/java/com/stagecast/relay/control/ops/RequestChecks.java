@@ -1,0 +1,165 @@
+package com.stagecast.relay.control.ops;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.Role;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The limits on requests that hold whatever the registry's state. They keep each command within one datagram. */
+public final class RequestChecks {
+    public static final int MAX_PAGE = 1000;
+    public static final int MAX_LISTENER_PAGE = 200;
+    public static final int MAX_WEIGHT = 1_000_000;
+
+    /** With the longest names of a room and its speaker, this still fits a catalog entry. */
+    private static final int MAX_CELL_LIST_BYTES = 750;
+
+    private static final int MAX_PLACE_LENGTH = 64;
+    private static final int MAX_URL_LENGTH = 512;
+    private static final long MAX_DRAIN_MS = Duration.ofDays(1).toMillis();
+    private static final Pattern REQUEST_ID = Pattern.compile("[ -~]{0,128}");
+    private static final Pattern WEBHOOK_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,39}");
+
+    private RequestChecks() {}
+
+    /** Returns the request with its names in their stored form, or throws {@link RefusedException}. */
+    public static Request<?> checked(String requestId, Request<?> request) {
+        try {
+            require(REQUEST_ID.matcher(requestId).matches(), "a request id has at most 128 printable ASCII characters");
+            return switch (request) {
+                case Read<?> read -> checked(read);
+                case Write<?> write -> checked(write);
+            };
+        } catch (IllegalArgumentException e) {
+            throw new RefusedException(Problem.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Read<?> checked(Read<?> read) {
+        return switch (read) {
+            case Read.GetRoom r -> new Read.GetRoom(Names.room(r.room()));
+            case Read.ListRooms r -> new Read.ListRooms(roomOrNone(r.after()), limit(r.limit(), MAX_PAGE));
+            case Read.GetCounts r -> new Read.GetCounts(Names.room(r.room()));
+            case Read.GetAssignment r ->
+                new Read.GetAssignment(Names.room(r.room()), Names.participant(r.participant()));
+            case Read.ListListeners r ->
+                new Read.ListListeners(
+                        Names.room(r.room()),
+                        r.after().isEmpty() ? "" : Names.participant(r.after()),
+                        limit(r.limit(), MAX_LISTENER_PAGE));
+            case Read.ListEvents r -> {
+                require(r.after() >= 0, "an event's id cannot be negative");
+                yield new Read.ListEvents(roomOrNone(r.room()), r.after(), limit(r.limit(), MAX_PAGE));
+            }
+            case Read.ListPresence r -> new Read.ListPresence(Names.room(r.room()), r.cursor());
+            case Read.GetCluster _, Read.ListWebhooks _ -> read;
+        };
+    }
+
+    private static Write<?> checked(Write<?> write) {
+        return switch (write) {
+            case Write.CreateRoom w ->
+                new Write.CreateRoom(Names.room(w.room()), cells(w.cells()), w.handoff(), place("region", w.region()));
+            case Write.EndRoom w -> new Write.EndRoom(Names.room(w.room()));
+            case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
+            case Write.GrantFloor w ->
+                new Write.GrantFloor(Names.room(w.room()), Names.participant(w.speaker()), grant(w.expectedGrant()));
+            case Write.RevokeFloor w -> new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()));
+            case Write.RemoveParticipant w ->
+                new Write.RemoveParticipant(Names.room(w.room()), Names.participant(w.participant()));
+            case Write.PutNode w -> new Write.PutNode(node(w.node()));
+            case Write.RemoveNode w -> new Write.RemoveNode(Names.node(w.node()));
+            case Write.PutCell w -> {
+                require(w.weight() >= 0 && w.weight() <= MAX_WEIGHT, "a weight is from 0 to " + MAX_WEIGHT);
+                yield new Write.PutCell(Names.cell(w.cell()), w.weight());
+            }
+            case Write.RemoveCell w -> new Write.RemoveCell(Names.cell(w.cell()));
+            case Write.Drain w -> {
+                require(w.withinMs() >= 0 && w.withinMs() <= MAX_DRAIN_MS, "a drain takes from 0 to 24 hours");
+                yield new Write.Drain(w.target(), target(w.target(), w.name()), w.withinMs());
+            }
+            case Write.CancelDrain w -> new Write.CancelDrain(w.target(), target(w.target(), w.name()));
+            case Write.PutWebhook w -> new Write.PutWebhook(webhook(w.name()), url(w.url()));
+            case Write.RemoveWebhook w -> new Write.RemoveWebhook(webhook(w.name()));
+        };
+    }
+
+    private static Node node(Node node) {
+        Names.node(node.name());
+        place("region", node.region());
+        place("machine", node.machine());
+        require(!node.roles().isEmpty(), "a node needs a role");
+        require(node.roles().stream().distinct().count() == node.roles().size(), "a role is named twice");
+        if (node.has(Role.VOICE) || node.has(Role.BRIDGE) || node.has(Role.DIRECTORY)) {
+            Names.cell(node.cell());
+        } else {
+            require(node.cell().isEmpty(), "only a voice server, a bridge or a directory member has a cell");
+        }
+        require(node.seats() >= 0 && node.drainByMs() >= 0, "seats and deadlines cannot be negative");
+        require(node.seats() > 0 || !node.has(Role.VOICE), "a voice server needs seats");
+        int port = node.address().port();
+        require(port > 0 && port <= 0xffff - 7, "a node's first port is from 1 to 65528, since it takes eight");
+        return node;
+    }
+
+    private static List<String> cells(List<String> cells) {
+        List<String> names = cells.stream().map(Names::cell).distinct().toList();
+        require(
+                names.stream().mapToInt(name -> name.length() + 1).sum() <= MAX_CELL_LIST_BYTES,
+                "a room's cells take more than " + MAX_CELL_LIST_BYTES + " characters; name none to allow all");
+        return names;
+    }
+
+    private static String url(String text) {
+        require(
+                text.length() <= MAX_URL_LENGTH && text.matches("[!-~]*"),
+                "a webhook's URL has at most " + MAX_URL_LENGTH + " ASCII characters");
+        URI url = URI.create(text);
+        require(
+                List.of("http", "https").contains(String.valueOf(url.getScheme()))
+                        && url.getHost() != null
+                        && url.getUserInfo() == null
+                        && url.getPort() <= 0xffff,
+                "a webhook's URL is http or https, with a host and no user");
+        return text;
+    }
+
+    private static String webhook(String name) {
+        require(WEBHOOK_NAME.matcher(name).matches(), "a webhook's name is 1 to 40 letters, digits, '.', '_' or '-'");
+        return name;
+    }
+
+    private static String place(String what, String name) {
+        require(
+                name.length() <= MAX_PLACE_LENGTH && name.matches("[ -~]*"),
+                "a " + what + " has at most " + MAX_PLACE_LENGTH + " printable ASCII characters");
+        return name;
+    }
+
+    private static String target(Write.Target target, String name) {
+        return target == Write.Target.NODE ? Names.node(name) : Names.cell(name);
+    }
+
+    private static String roomOrNone(String name) {
+        return name.isEmpty() ? "" : Names.room(name);
+    }
+
+    private static long grant(long expected) {
+        require(expected >= Write.ANY_GRANT, "a grant cannot be negative");
+        return expected;
+    }
+
+    private static int limit(int limit, int max) {
+        require(limit >= 1 && limit <= max, "the limit is from 1 to " + max);
+        return limit;
+    }
+
+    private static void require(boolean holds, String cause) {
+        if (!holds) {
+            throw new IllegalArgumentException(cause);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. For each of its slots:
+ *
+ * <ol>
+ *   <li>enough voters to block any majority reach the fence, so that every later lease carries it;
+ *   <li>only then the broker confirms it, or the last lease without it is waited out;
+ *   <li>the last frame that the broker admitted grows too old to be played.
+ * </ol>
+ *
+ * <p>What it learns is true whoever leads, and none of it is stored: a new leader starts each barrier over.
+ */
+final class Barrier {
+    private static final long LEASE_WAIT_NS =
+            Timing.BROKER_LEASE_NS + Timing.BROKER_LEASE_NS / Timing.DRIFT_DIVISOR + Timing.CLOCK_MARGIN_NS;
+    private static final long QUIET_NS = Timing.MAX_AGE_NS + Timing.CLOCK_MARGIN_NS;
+    private static final long FIRST_RETRY_NS = 25 * Timing.MS;
+    private static final long PROPOSE_AGAIN_NS = 200 * Timing.MS;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final RegistryState state;
+    private final Catalog catalog;
+    private final Voters voters;
+    private final Proposer proposer;
+    private final Map<Long, Run> runs = new HashMap<>();
+    private final Writer out = new Writer();
+    private long checkAtNs;
+
+    private static final class Run {
+        final List<Watch> watches;
+        long proposeAtNs;
+
+        Run(Fence fence) {
+            watches = fence.slots().stream().map(Watch::new).toList();
+        }
+    }
+
+    /** What is known of one slot. */
+    private static final class Watch {
+        final int slot;
+        long silentAtNs = NEVER;
+        long queryAtNs = NEVER;
+        long retryNs = FIRST_RETRY_NS;
+        String asked = "";
+
+        Watch(int slot) {
+            this.slot = slot;
+        }
+    }
+
+    Barrier(Env env, Mesh mesh, RegistryState state, Voters voters, Proposer proposer) {
+        this.env = env;
+        this.mesh = mesh;
+        this.state = state;
+        this.catalog = state.catalog();
+        this.voters = voters;
+        this.proposer = proposer;
+    }
+
+    /** The fences, the slots or the voters' progress have changed. */
+    void wake() {
+        checkAtNs = 0;
+    }
+
+    /** Forgets everything, as a member does that no longer leads. */
+    void reset() {
+        runs.clear();
+        wake();
+    }
+
+    void onAck(Link broker, FenceMessage.Ack ack) {
+        Run run = runs.get(ack.version());
+        Fence fence = state.fences().at(ack.version());
+        if (run == null || fence == null) {
+            return;
+        }
+        for (Watch watch : run.watches) {
+            if (watch.asked.equals(broker.node())) {
+                watch.silentAtNs =
+                        Math.min(watch.silentAtNs, env.nowNs() + Math.max(0, quietWaitNs(fence) - ack.quietNs()));
+                watch.queryAtNs = NEVER;
+                wake();
+            }
+        }
+    }
+
+    long onTick(long now) {
+        if (now >= checkAtNs) {
+            checkAtNs = NEVER;
+            runs.keySet().removeIf(version -> state.fences().at(version) == null);
+            if (!state.fences().all().isEmpty()) {
+                long[] blockedBelow = {voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B)};
+                state.fences().all().forEach(fence -> advance(fence, blockedBelow, now));
+            }
+        }
+        return checkAtNs;
+    }
+
+    private void advance(Fence fence, long[] blockedBelow, long now) {
+        Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(fence));
+        long passAtNs = run.proposeAtNs;
+        for (Watch watch : run.watches) {
+            Slot slot = Objects.requireNonNull(catalog.slot(watch.slot));
+            if (!isPast(slot, fence)) {
+                if (watch.silentAtNs == NEVER && blockedBelow[slot.lane().ordinal()] >= fence.version()) {
+                    watch.silentAtNs = now + LEASE_WAIT_NS + quietWaitNs(fence);
+                    watch.queryAtNs = now;
+                }
+                if (now >= watch.queryAtNs) {
+                    query(fence, slot, watch, now);
+                }
+                checkAtNs = Math.min(checkAtNs, watch.queryAtNs);
+                passAtNs = Math.max(passAtNs, watch.silentAtNs);
+            }
+        }
+        if (state.fences().oldestOf(fence.room()) < fence.version()) {
+            return; // an earlier room of this name may still be heard
+        }
+        if (now >= passAtNs) {
+            proposer.propose(new Command.Pass(fence.version()));
+            run.proposeAtNs = now + PROPOSE_AGAIN_NS;
+            passAtNs = run.proposeAtNs;
+        }
+        checkAtNs = Math.min(checkAtNs, passAtNs);
+    }
+
+    /** Whether all who held the slot before the fence have been through a barrier of their own. */
+    private static boolean isPast(Slot slot, Fence fence) {
+        return slot.deposed().isEmpty() && (slot.broker().isEmpty() || slot.epoch() > fence.version());
+    }
+
+    private void query(Fence fence, Slot slot, Watch watch, long now) {
+        watch.asked = slot.broker().isEmpty() ? slot.deposed() : slot.broker();
+        watch.queryAtNs = now + watch.retryNs < watch.silentAtNs ? now + watch.retryNs : NEVER;
+        watch.retryNs += watch.retryNs / 2;
+        Link broker = mesh.link(watch.asked, Role.BROKER);
+        if (broker != null) {
+            broker.send(new FenceMessage.Query(fence.roomId(), fence.version()).write(out));
+        }
+    }
+
+    private static long quietWaitNs(Fence fence) {
+        return fence.fast() ? 0 : QUIET_NS;
+    }
+}

@@ -1,0 +1,133 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.control.uplink.ReplyParts;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Puts a question to every cell, and gathers the replies. A reply counts for the cell on its sender's certificate and
+ * no other, and a cell that is slow, dead or babbling costs a caller only its own part of the answer.
+ */
+final class CellSurvey {
+    static final int MAX_OPEN = 1024;
+
+    private static final long ASK_AGAIN_NS = 250 * Timing.MS;
+    private static final long TIMEOUT_NS = 4 * ASK_AGAIN_NS;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
+    private final Writer out = new Writer();
+    private long checkAtNs = Long.MAX_VALUE;
+
+    /** The replies by cell, and the cells that gave none. */
+    record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells) {}
+
+    private final class Survey<R> {
+        final long nonce = env.random().nextLong();
+        final long startedNs = env.nowNs();
+        final Map<String, Question<R>> unanswered = new TreeMap<>();
+        final Map<Link, ReplyParts> parts = new HashMap<>();
+        final SortedMap<String, R> replies = new TreeMap<>();
+        final Consumer<Replies<R>> done;
+        long askAtNs;
+
+        Survey(Consumer<Replies<R>> done) {
+            this.done = done;
+        }
+
+        void onPart(Link from, Reader in) {
+            Question<R> question = unanswered.get(from.cell());
+            Reader whole = question == null
+                    ? null
+                    : parts.computeIfAbsent(from, _ -> new ReplyParts()).add(in);
+            if (question != null && whole != null) {
+                replies.put(from.cell(), question.readReply(whole));
+                unanswered.remove(from.cell());
+            }
+        }
+
+        /** Those who may yet answer. A cell with no link up is not waited for. */
+        List<Link> awaited() {
+            return mesh.links(Role.DIRECTORY).stream()
+                    .filter(link -> link.isUp() && unanswered.containsKey(link.cell()))
+                    .toList();
+        }
+
+        void ask() {
+            askAtNs = env.nowNs() + ASK_AGAIN_NS;
+            for (Link link : awaited()) {
+                link.send(Objects.requireNonNull(unanswered.get(link.cell())).write(out, nonce));
+            }
+        }
+
+        void finishIfOver() {
+            if (awaited().isEmpty() || env.nowNs() - startedNs >= TIMEOUT_NS) {
+                open.remove(nonce);
+                done.accept(new Replies<>(replies, List.copyOf(unanswered.keySet())));
+            }
+        }
+    }
+
+    CellSurvey(Env env, Mesh mesh) {
+        this.env = env;
+        this.mesh = mesh;
+    }
+
+    <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+        if (open.size() >= MAX_OPEN) {
+            throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
+        }
+        Survey<R> survey = new Survey<>(done);
+        for (Cell cell : mesh.catalog().cells()) {
+            survey.unanswered.put(cell.name(), questionForCell.apply(cell.name()));
+        }
+        open.put(survey.nonce, survey);
+        survey.ask();
+        checkAtNs = Math.min(checkAtNs, survey.askAtNs);
+        survey.finishIfOver();
+    }
+
+    void onMessage(Link from, Reader in) {
+        Survey<?> survey = from.role() == Role.DIRECTORY ? open.get(in.u64()) : null;
+        if (survey == null) {
+            env.counters().dropped("unasked_reply").increment();
+            return;
+        }
+        survey.onPart(from, in);
+        survey.finishIfOver();
+    }
+
+    long onTick(long now) {
+        if (now >= checkAtNs) {
+            checkAtNs = Long.MAX_VALUE;
+            for (Survey<?> survey : new ArrayList<>(open.values())) {
+                if (now >= survey.askAtNs) {
+                    survey.ask();
+                    survey.finishIfOver();
+                }
+                checkAtNs = Math.min(checkAtNs, survey.askAtNs);
+            }
+        }
+        return checkAtNs;
+    }
+}

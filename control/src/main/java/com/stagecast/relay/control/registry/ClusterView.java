@@ -1,0 +1,107 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.ClusterInfo.Health;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.uplink.CellRecords.Server;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Puts the catalog together with what this member hears of each node, for operators. */
+final class ClusterView {
+    private final String self;
+    private final Mesh mesh;
+    private final RegistryState state;
+    private final Catalog catalog;
+    private final BrokerWatch brokers;
+    private final Voters voters;
+
+    ClusterView(String self, Mesh mesh, RegistryState state, BrokerWatch brokers, Voters voters) {
+        this.self = self;
+        this.mesh = mesh;
+        this.state = state;
+        this.catalog = state.catalog();
+        this.brokers = brokers;
+        this.voters = voters;
+    }
+
+    ClusterInfo describe(String leader, CellSurvey.Replies<List<Server>> replies) {
+        List<ClusterInfo.NodeInfo> nodes =
+                catalog.nodes().stream().map(node -> describe(node, replies)).toList();
+        return new ClusterInfo(
+                catalog.version(),
+                leader,
+                catalog.rooms().size(),
+                state.fences().all().size(),
+                catalog.cells().stream()
+                        .map(cell -> describe(cell, nodes, replies))
+                        .toList(),
+                catalog.slots().stream()
+                        .map(slot -> new ClusterInfo.SlotInfo(
+                                slot.id(),
+                                slot.lane(),
+                                slot.broker(),
+                                slot.epoch(),
+                                slot.deposed(),
+                                state.placement().rooms(slot)))
+                        .toList(),
+                nodes);
+    }
+
+    private static ClusterInfo.CellInfo describe(
+            Cell cell, List<ClusterInfo.NodeInfo> nodes, CellSurvey.Replies<?> replies) {
+        List<ClusterInfo.NodeInfo> servers = nodes.stream()
+                .filter(node -> node.cell().equals(cell.name()) && node.roles().contains(Role.VOICE))
+                .toList();
+        return new ClusterInfo.CellInfo(
+                cell.name(),
+                health(replies.byCell().containsKey(cell.name())),
+                cell.weight(),
+                cell.drainByMs(),
+                servers.stream().mapToLong(ClusterInfo.NodeInfo::listeners).sum(),
+                servers.stream().mapToLong(ClusterInfo.NodeInfo::seats).sum(),
+                Stream.of(cell.voterA(), cell.voterB())
+                        .filter(voter -> !voter.isEmpty())
+                        .toList());
+    }
+
+    private ClusterInfo.NodeInfo describe(Node node, CellSurvey.Replies<List<Server>> replies) {
+        Optional<Server> server = replies.byCell().getOrDefault(node.cell(), List.of()).stream()
+                .filter(each -> each.name().equals(node.name()))
+                .findFirst();
+        Health health = switch (node.roles().getFirst()) {
+            case VOICE -> replies.byCell().containsKey(node.cell()) ? health(server.isPresent()) : Health.UNKNOWN;
+            case BRIDGE -> health(voters.isHeard(node.name()));
+            case BROKER -> health(brokers.isAnswering(node.name()));
+            case REGISTRY, DIRECTORY -> {
+                Link link = mesh.link(node.name(), node.roles().getFirst());
+                yield health(node.name().equals(self) || (link != null && link.isUp()));
+            }
+        };
+        return new ClusterInfo.NodeInfo(
+                node.name(),
+                health,
+                node.roles(),
+                node.cell(),
+                node.lane(),
+                node.spare(),
+                node.region(),
+                node.machine(),
+                node.address().toString(),
+                node.seats(),
+                server.map(Server::listeners).orElse(0L),
+                server.map(Server::fed).orElse(false),
+                node.drainByMs());
+    }
+
+    private static Health health(boolean up) {
+        return up ? Health.UP : Health.DOWN;
+    }
+}

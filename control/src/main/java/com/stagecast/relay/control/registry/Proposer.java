@@ -1,0 +1,82 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.FirstCatalog;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Gathers the leader's commands into log entries. It may drop any of them: whoever proposes a command proposes it
+ * again until they see it applied.
+ */
+final class Proposer {
+    /** Each entry makes every bridge report its progress, so this also bounds what the cells send to the registry. */
+    private static final long MIN_INTERVAL_NS = 2 * Timing.MS;
+
+    private static final int MAX_WAITING = 1 << 15;
+    private static final int MAX_PER_ENTRY = 512;
+    private static final int MAX_ENTRIES_IN_FLIGHT = 64;
+
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final ReplicatedLog log;
+    private final SequencedSet<Command> waiting = new LinkedHashSet<>();
+    private final Set<Command> inFlight = new LinkedHashSet<>();
+    private int entriesInFlight;
+    private long submitAtNs;
+
+    Proposer(NodeContext context, Catalog catalog, ReplicatedLog log) {
+        this.context = context;
+        this.catalog = catalog;
+        this.log = log;
+    }
+
+    /** A command that is on its way already is not added again. */
+    void propose(Command command) {
+        if (waiting.size() >= MAX_WAITING) {
+            context.env().counters().dropped("proposals_full").increment();
+        } else if (!inFlight.contains(command)) {
+            waiting.add(command);
+        }
+    }
+
+    long onTick(long now) {
+        if (!log.isLeader()) {
+            waiting.clear();
+            return Long.MAX_VALUE;
+        }
+        boolean due = !waiting.isEmpty() || (catalog.version() == 0 && entriesInFlight == 0);
+        if (!due || entriesInFlight == MAX_ENTRIES_IN_FLIGHT) {
+            return Long.MAX_VALUE;
+        }
+        if (now >= submitAtNs) {
+            submitAtNs = now + MIN_INTERVAL_NS;
+            submit();
+        }
+        return submitAtNs;
+    }
+
+    private void submit() {
+        List<Command> batch = new ArrayList<>();
+        if (catalog.version() == 0) {
+            batch.add(new Command.Seed(FirstCatalog.of(context.seeds())));
+        }
+        while (!waiting.isEmpty() && batch.size() < MAX_PER_ENTRY) {
+            batch.add(waiting.removeFirst());
+        }
+        inFlight.addAll(batch);
+        entriesInFlight++;
+        context.env().counters().get("registry_log_entries_total").increment();
+        log.submit(Command.toLogEntry(batch), _ -> {
+            entriesInFlight--;
+            batch.forEach(inFlight::remove);
+        });
+    }
+}

@@ -1,0 +1,81 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.state.Webhooks;
+import com.stagecast.relay.control.uplink.CellRecords;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Answers a read from a state that has caught up with the log. */
+final class Reads {
+    private final RegistryState state;
+    private final CellSurvey survey;
+    private final ListenerReads listeners;
+    private final ClusterView cluster;
+    private final byte[] coreKey;
+
+    Reads(RegistryState state, CellSurvey survey, ClusterView cluster, byte[] coreKey) {
+        this.state = state;
+        this.survey = survey;
+        this.listeners = new ListenerReads(survey);
+        this.cluster = cluster;
+        this.coreKey = coreKey;
+    }
+
+    /** Calls back, now or when the cells have replied, unless it throws {@link RefusedException}. */
+    void answer(Read<?> read, String leader, Consumer<Object> done) {
+        switch (read) {
+            case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
+            case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
+            case Read.ListEvents r -> done.accept(state.events().after(r.room(), r.after(), r.limit()));
+            case Read.ListWebhooks _ -> done.accept(webhooks());
+            case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
+            case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
+            case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
+            case Read.ListPresence r -> listeners.presence(room(r.room()), r.cursor(), done::accept);
+            case Read.GetCluster _ ->
+                survey.<List<CellRecords.Server>>ask(
+                        _ -> new Question.Servers(), replies -> done.accept(cluster.describe(leader, replies)));
+        }
+    }
+
+    Read.Webhooks webhooks() {
+        return new Read.Webhooks(state.webhooks().all().stream()
+                .map(hook -> new Read.Webhook(hook.name(), hook.url(), secret(hook), hook.delivered()))
+                .toList());
+    }
+
+    private String secret(Webhooks.Hook hook) {
+        byte[] key = Keys.derive(
+                coreKey,
+                "webhook secret",
+                new Writer().text(hook.name()).u64(hook.salt()).toBytes());
+        return Read.Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
+    }
+
+    private Read.RoomPage rooms(String after, int limit) {
+        List<RoomInfo> page = state.catalog().rooms().tailMap(after, false).values().stream()
+                .limit(limit)
+                .map(RoomInfo::of)
+                .toList();
+        boolean more = !page.isEmpty()
+                && state.catalog().rooms().higherKey(page.getLast().name()) != null;
+        return new Read.RoomPage(page, more ? page.getLast().name() : "");
+    }
+
+    private Room room(String name) {
+        Room room = state.catalog().room(name);
+        if (room == null) {
+            throw RefusedException.notFound("room", name);
+        }
+        return room;
+    }
+}

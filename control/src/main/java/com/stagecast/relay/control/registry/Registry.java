@@ -1,0 +1,218 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.RequestChecks;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.state.Result;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * One member of the registry, which records rooms, grants, broker slots and cells. Every member serves requests and
+ * the catalog. The leader also grants leases, runs barriers and replaces brokers. No audio passes through it.
+ */
+public final class Registry implements Machine, Operations {
+    private final Env env;
+    private final Mesh mesh;
+    private final RegistryState state;
+    private final ReplicatedLog log;
+    private final Proposer proposer;
+    private final Calls calls;
+    private final Leases leases;
+    private final Voters voters;
+    private final Barrier barrier;
+    private final BrokerWatch brokers;
+    private final Preflight preflight;
+    private final Warden warden;
+    private final CellSurvey survey;
+    private final Reads reads;
+    private final Writer out = new Writer();
+    private String leader = "";
+    private boolean leading;
+    private long tendAtNs;
+
+    public Registry(NodeContext context, ReplicatedLog.Opener opener) {
+        env = context.env();
+        mesh = new Mesh(context, Role.REGISTRY);
+        state = new RegistryState(mesh.catalog(), mesh.feed(), new Observer());
+        log = opener.open(state);
+        proposer = new Proposer(context, mesh.catalog(), log);
+        leases = new Leases(env, mesh.catalog(), proposer);
+        voters = new Voters(env, state);
+        barrier = new Barrier(env, mesh, state, voters, proposer);
+        brokers = new BrokerWatch(env, mesh);
+        preflight = new Preflight(env, mesh.catalog(), brokers, proposer);
+        warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
+        calls = new Calls(env, state.fences(), this::offer);
+        survey = new CellSurvey(env, mesh);
+        reads = new Reads(
+                state, survey, new ClusterView(context.self().name(), mesh, state, brokers, voters), context.coreKey());
+        mesh.on(Topic.FENCE, this::onFence);
+        mesh.on(Topic.CELL, survey::onMessage);
+        mesh.on(Topic.PROPOSAL, this::onProposal);
+    }
+
+    /** This member's catalog, which may be behind. */
+    public Catalog catalog() {
+        return mesh.catalog();
+    }
+
+    public boolean isLeader() {
+        return log.isLeader();
+    }
+
+    /** Call it on the machine's thread. */
+    @Override
+    public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+        @SuppressWarnings("unchecked") // each kind of request is answered with the type that it names
+        Consumer<Answer<Object>> answer = any -> done.accept((Answer<A>) any);
+        try {
+            switch (RequestChecks.checked(requestId, request)) {
+                case Write<?> write -> calls.write(requestId, write, answer);
+                case Read<?> read -> calls.catchUp(caughtUp -> read(read, caughtUp, answer));
+            }
+        } catch (RefusedException e) {
+            env.post(() -> done.accept(e.toAnswer()));
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        mesh.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        long now = env.nowNs();
+        noticeLeader();
+        long next = Math.min(mesh.onTick(), brokers.onTick(now));
+        next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
+        if (leading) {
+            next = Math.min(next, Math.min(leases.onTick(now), preflight.onTick(now)));
+            next = Math.min(next, Math.min(barrier.onTick(now), tend(now)));
+        }
+        return Math.min(next, proposer.onTick(now));
+    }
+
+    private long tend(long now) {
+        if (now >= tendAtNs) {
+            tendAtNs = now + BrokerWatch.PROBE_INTERVAL_NS / 2;
+            warden.tend();
+            voters.tend(proposer);
+        }
+        return tendAtNs;
+    }
+
+    private void noticeLeader() {
+        String named = Objects.requireNonNullElse(log.leader(), "");
+        if (leading != log.isLeader() || !leader.equals(named)) {
+            leading = log.isLeader();
+            leader = named;
+            barrier.reset();
+            preflight.reset();
+            calls.onNewLeader();
+            env.counters().get("registry_leader").set(leading ? 1 : 0);
+        }
+    }
+
+    private void read(Read<?> read, Answer<Object> caughtUp, Consumer<Answer<Object>> done) {
+        if (caughtUp instanceof Answer.Failed<Object>) {
+            done.accept(caughtUp);
+            return;
+        }
+        try {
+            reads.answer(read, leader, value -> env.post(() -> done.accept(new Answer.Ok<>(value))));
+        } catch (RefusedException e) {
+            done.accept(e.toAnswer());
+        }
+    }
+
+    private void offer(Command command) {
+        Link link = mesh.link(leader, Role.REGISTRY);
+        if (leading) {
+            preflight.admit(command);
+        } else if (link != null) {
+            Command.write(out.clear().choice(Topic.PROPOSAL), command);
+            link.send(out);
+        }
+    }
+
+    private void onProposal(Link from, Reader in) {
+        if (from.role() != Role.REGISTRY || !(Command.read(in) instanceof Command.Awaited command)) {
+            throw new MalformedException("only members propose, and only for their callers");
+        }
+        if (leading) {
+            preflight.admit(command);
+        }
+    }
+
+    private void onFence(Link from, Reader in) {
+        switch (FenceMessage.read(in)) {
+            case FenceMessage.LeaseRequest(long nonce) -> {
+                if (leading) {
+                    leases.onRequest(from, nonce);
+                }
+            }
+            case FenceMessage.Progress progress
+            when from.role() == Role.DIRECTORY -> {
+                if (voters.onProgress(from, progress)) {
+                    barrier.wake();
+                }
+            }
+            case FenceMessage.Ack ack
+            when from.role() == Role.BROKER -> {
+                brokers.onAnswer(from);
+                preflight.wake();
+                barrier.onAck(from, ack);
+            }
+            default -> throw new MalformedException("not a fence message for the registry");
+        }
+    }
+
+    private final class Observer implements RegistryState.Observer {
+        @Override
+        public void onMark(long nonce) {
+            leases.onMark(nonce);
+            calls.onMark(nonce);
+        }
+
+        @Override
+        public void onResult(long nonce, Result result) {
+            calls.onResult(nonce, result);
+        }
+
+        @Override
+        public void onApplied() {
+            calls.onApplied();
+            barrier.wake();
+            preflight.wake();
+            env.counters().get("rooms").set(catalog().rooms().size());
+            env.counters().get("barriers_pending").set(state.fences().all().size());
+            env.counters()
+                    .get("slots_vacant")
+                    .set(catalog().slots().stream()
+                            .filter(slot -> slot.broker().isEmpty())
+                            .count());
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import java.util.Set;
+
+/** What each write does to nodes and cells, and with them to the lanes' voters. */
+final class ClusterRules {
+    static final int MAX_NODES = 10_000;
+    static final int MAX_CELLS = 256;
+
+    private final Catalog catalog;
+    private final CatalogFeed feed;
+    private final SlotRules slots;
+    private final RoomRules rooms;
+    private final List<FormerVoters> formerVoters;
+
+    ClusterRules(Catalog catalog, CatalogFeed feed, SlotRules slots, RoomRules rooms, List<FormerVoters> formerVoters) {
+        this.catalog = catalog;
+        this.feed = feed;
+        this.slots = slots;
+        this.rooms = rooms;
+        this.formerVoters = formerVoters;
+    }
+
+    void putNode(Node node) {
+        Node old = catalog.node(node.name());
+        if (old == null) {
+            addNode(node);
+        } else if (Set.copyOf(old.roles()).equals(Set.copyOf(node.roles()))
+                && old.cell().equals(node.cell())
+                && old.lane() == node.lane()) {
+            feed.publish(withDrain(node, old.drainByMs()));
+        } else {
+            throw conflict("a node's roles, cell and lane cannot change; remove it and add it again");
+        }
+    }
+
+    void removeNode(String name) {
+        Node node = requireNode(name);
+        requireRemovable(node);
+        Cell cell = catalog.cell(node.cell());
+        if (cell != null && cell.voter(node.lane()).equals(name)) {
+            requireVoteMayGo(node.lane());
+            publishVoters(withVoter(cell, node.lane(), ""));
+        }
+        slots.deposeEverywhere(name);
+        feed.publish(new Entry.Removal(Entry.Removal.Kind.NODE, name));
+    }
+
+    /** A new cell has no vote until its bridges have shown up, or it would hold up every barrier until then. */
+    void putCell(String name, int weight) {
+        Cell old = catalog.cell(name);
+        if (old == null && catalog.cells().size() >= MAX_CELLS) {
+            throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_CELLS + " cells already");
+        }
+        feed.publish(
+                old == null
+                        ? new Cell(name, weight, 0, "", "")
+                        : new Cell(name, weight, old.drainByMs(), old.voterA(), old.voterB()));
+    }
+
+    void removeCell(String name, long atMs) {
+        Cell cell = requireCell(name);
+        List<Node> nodes = catalog.nodes().stream()
+                .filter(node -> node.cell().equals(name))
+                .toList();
+        nodes.forEach(ClusterRules::requireRemovable);
+        List<Room> assigned = catalog.rooms().values().stream()
+                .filter(room -> room.cells().contains(name))
+                .toList();
+        for (Room room : assigned) {
+            if (room.cells().size() == 1) {
+                throw conflict("room \"" + room.name() + "\" is assigned to this cell alone");
+            }
+        }
+        for (Lane lane : Lane.values()) {
+            if (!cell.voter(lane).isEmpty()) {
+                requireVoteMayGo(lane);
+            }
+        }
+        for (Room room : assigned) {
+            rooms.assign(
+                    room.name(),
+                    room.cells().stream().filter(each -> !each.equals(name)).toList(),
+                    atMs);
+        }
+        publishVoters(new Cell(name, 0, cell.drainByMs(), "", ""));
+        nodes.forEach(node -> removeNode(node.name()));
+        feed.publish(new Entry.Removal(Entry.Removal.Kind.CELL, name));
+    }
+
+    /** A deadline of 0 ends the drain. */
+    void drain(Write.Target target, String name, long byMs) {
+        if (target == Write.Target.NODE) {
+            feed.publish(withDrain(requireNode(name), byMs));
+        } else {
+            Cell cell = requireCell(name);
+            feed.publish(new Cell(name, cell.weight(), byMs, cell.voterA(), cell.voterB()));
+        }
+    }
+
+    void enlist(String name) {
+        Node bridge = catalog.node(name);
+        Cell cell = bridge == null ? null : catalog.cell(bridge.cell());
+        if (bridge != null && cell != null && bridge.has(Role.BRIDGE) && !isChanging(bridge.lane())) {
+            publishVoters(withVoter(cell, bridge.lane(), name));
+        }
+    }
+
+    private void addNode(Node node) {
+        if (node.has(Role.REGISTRY)) {
+            throw conflict("the registry's members are those of the cluster file");
+        }
+        if (catalog.nodes().size() >= MAX_NODES) {
+            throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_NODES + " nodes already");
+        }
+        if (!node.cell().isEmpty() && catalog.cell(node.cell()) == null) {
+            putCell(node.cell(), Cell.DEFAULT_WEIGHT);
+        }
+        feed.publish(node);
+        if (node.has(Role.BROKER) && !node.spare()) {
+            slots.addVacant(node.lane());
+        }
+    }
+
+    /** Publishes a cell whose voters may differ, and keeps the former ones for the barrier to block as well. */
+    private void publishVoters(Cell cell) {
+        Cell old = requireCell(cell.name());
+        for (Lane lane : Lane.values()) {
+            if (!old.voter(lane).equals(cell.voter(lane))) {
+                formerVoters.add(new FormerVoters(lane, catalog.voters(lane), catalog.version() + 1));
+            }
+        }
+        feed.publish(cell);
+    }
+
+    /** Those who remain must be able to confirm the change, since a bridge that is removed may never be heard again. */
+    private void requireVoteMayGo(Lane lane) {
+        if (catalog.voters(lane).size() == 1) {
+            throw conflict("this would take the last voting bridge of lane " + lane);
+        }
+        if (isChanging(lane)) {
+            throw conflict("the cells have yet to confirm the last change to lane " + lane + "'s voting bridges");
+        }
+    }
+
+    private boolean isChanging(Lane lane) {
+        return formerVoters.stream().anyMatch(former -> former.lane() == lane);
+    }
+
+    private static void requireRemovable(Node node) {
+        if (node.has(Role.REGISTRY)) {
+            throw conflict("node \"" + node.name() + "\" is a member of the registry");
+        }
+    }
+
+    private Node requireNode(String name) {
+        Node node = catalog.node(name);
+        if (node == null) {
+            throw RefusedException.notFound("node", name);
+        }
+        return node;
+    }
+
+    private Cell requireCell(String name) {
+        Cell cell = catalog.cell(name);
+        if (cell == null) {
+            throw RefusedException.notFound("cell", name);
+        }
+        return cell;
+    }
+
+    private static Cell withVoter(Cell cell, Lane lane, String voter) {
+        return new Cell(
+                cell.name(),
+                cell.weight(),
+                cell.drainByMs(),
+                lane == Lane.A ? voter : cell.voterA(),
+                lane == Lane.B ? voter : cell.voterB());
+    }
+
+    private static Node withDrain(Node node, long byMs) {
+        return new Node(
+                node.name(),
+                node.roles(),
+                node.cell(),
+                node.lane(),
+                node.spare(),
+                node.region(),
+                node.machine(),
+                node.address(),
+                node.seats(),
+                byMs);
+    }
+
+    private static RefusedException conflict(String message) {
+        return new RefusedException(Problem.CONFLICT, message);
+    }
+}

@@ -1,0 +1,99 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * One step of the registry's log. A command may be applied late or twice, so each names the state that it is meant
+ * for, and does nothing to any other.
+ */
+public sealed interface Command {
+    /** The format of log entries and snapshots. */
+    int FORMAT = 1;
+
+    /** A command that the member which chose its nonce is waiting to see applied. */
+    sealed interface Awaited extends Command {
+        long nonce();
+    }
+
+    /** Changes nothing. Whoever sees it applied has seen everything that was committed before it was proposed. */
+    record Mark(long nonce) implements Awaited {}
+
+    record Call(long nonce, UUID requestId, long atMs, Write<?> write) implements Awaited {}
+
+    /** The first catalog. */
+    record Seed(List<Entry> entries) implements Command {}
+
+    /** The barrier of the fence at this version has passed. */
+    record Pass(long fence) implements Command {}
+
+    record Depose(int slot, long epoch) implements Command {}
+
+    record Fill(int slot, long epoch, String broker) implements Command {}
+
+    /** Makes a bridge its cell's voter in its lane. */
+    record Enlist(String bridge) implements Command {}
+
+    /** No broker can get a lease any more from the voters that were replaced at this version. */
+    record Retire(Lane lane, long version) implements Command {}
+
+    /** A webhook's receiver has taken the events up to this one. */
+    record Delivered(String webhook, long event) implements Command {}
+
+    static byte[] toLogEntry(List<Command> commands) {
+        return new Writer().u8(FORMAT).list(commands, Command::write).toBytes();
+    }
+
+    static List<Command> fromLogEntry(byte[] entry) {
+        Reader in = new Reader(entry);
+        checkFormat(in);
+        return in.list(Command::read);
+    }
+
+    static void checkFormat(Reader in) {
+        int format = in.u8();
+        if (format != FORMAT) {
+            throw new MalformedException("the registry's data has format " + format + "; this build reads " + FORMAT);
+        }
+    }
+
+    static void write(Writer out, Command command) {
+        switch (command) {
+            case Mark(long nonce) -> out.u8(1).u64(nonce);
+            case Call(long nonce, UUID id, long atMs, Write<?> write) -> {
+                out.u8(2).u64(nonce).u64(id.getMostSignificantBits()).u64(id.getLeastSignificantBits());
+                WriteFormat.write(out.varint(atMs), write);
+            }
+            case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
+            case Pass(long fence) -> out.u8(4).varint(fence);
+            case Depose(int slot, long epoch) -> out.u8(5).varint(slot).varint(epoch);
+            case Fill(int slot, long epoch, String broker) ->
+                out.u8(6).varint(slot).varint(epoch).text(broker);
+            case Enlist(String bridge) -> out.u8(7).text(bridge);
+            case Retire(Lane lane, long version) -> out.u8(8).choice(lane).varint(version);
+            case Delivered(String webhook, long event) ->
+                out.u8(9).text(webhook).varint(event);
+        }
+    }
+
+    static Command read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new Mark(in.u64());
+            case 2 -> new Call(in.u64(), new UUID(in.u64(), in.u64()), in.varint(), WriteFormat.read(in));
+            case 3 -> new Seed(in.list(Entry::read));
+            case 4 -> new Pass(in.varint());
+            case 5 -> new Depose(in.count(), in.varint());
+            case 6 -> new Fill(in.count(), in.varint(), in.text());
+            case 7 -> new Enlist(in.text());
+            case 8 -> new Retire(in.choice(Lane.values()), in.varint());
+            case 9 -> new Delivered(in.text(), in.varint());
+            default -> throw new MalformedException("unknown registry command");
+        };
+    }
+}

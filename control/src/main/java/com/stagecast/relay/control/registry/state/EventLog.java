@@ -1,0 +1,76 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The last room and floor events. An event's id is the catalog version that it describes. */
+public final class EventLog {
+    static final int KEPT = 100_000;
+
+    /** Bounds the time that a look for one room's events takes from the registry's thread. */
+    private static final int MAX_SCANNED = 10_000;
+
+    private final NavigableMap<Long, Event> byId = new TreeMap<>();
+    private long forgottenId;
+
+    /** The events of one room, or of all with the empty name. */
+    public Read.EventPage after(String room, long id, int limit) {
+        List<Event> found = new ArrayList<>();
+        long next = Math.max(id, forgottenId);
+        int scanned = 0;
+        for (Event event : byId.tailMap(id, false).values()) {
+            if (found.size() == limit || scanned++ == MAX_SCANNED) {
+                break;
+            }
+            next = event.id();
+            if (room.isEmpty() || room.equals(event.room())) {
+                found.add(event);
+            }
+        }
+        return new Read.EventPage(found, next, id < forgottenId);
+    }
+
+    void add(Event event) {
+        byId.put(event.id(), event);
+        if (byId.size() > KEPT) {
+            forgottenId = byId.firstKey();
+            byId.remove(forgottenId);
+        }
+    }
+
+    /** Tells readers who have not reached this id that they have missed something. */
+    void forgetUpTo(long id) {
+        byId.headMap(id, true).clear();
+        forgottenId = id;
+    }
+
+    Consumer<Writer> snapshot() {
+        List<Event> copy = List.copyOf(byId.values());
+        long forgotten = forgottenId;
+        return out -> out.varint(forgotten).list(copy, (w, event) -> {
+            w.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
+            w.varint(event.roomId()).text(event.participant()).varint(event.grant());
+        });
+    }
+
+    void restore(Reader in) {
+        byId.clear();
+        forgottenId = in.varint();
+        in.list(r -> new Event(
+                        r.varint(),
+                        r.choice(Event.Type.values()),
+                        r.varint(),
+                        r.text(),
+                        r.varint(),
+                        r.text(),
+                        r.varint()))
+                .forEach(this::add);
+    }
+}

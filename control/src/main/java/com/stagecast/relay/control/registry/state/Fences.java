@@ -1,0 +1,62 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fences whose barrier has yet to pass, oldest first. A room's fences go by its name and outlive it, so that the
+ * speaker of an ended room is silent before anybody speaks in a new room of that name.
+ */
+public final class Fences {
+    private final Map<Long, Fence> byVersion = new LinkedHashMap<>();
+    private final Map<String, List<Fence>> byRoom = new HashMap<>();
+
+    public Collection<Fence> all() {
+        return Collections.unmodifiableCollection(byVersion.values());
+    }
+
+    public @Nullable Fence at(long version) {
+        return byVersion.get(version);
+    }
+
+    /** The version of the oldest fence under a room's name, or {@code Long.MAX_VALUE} if there is none. */
+    public long oldestOf(String room) {
+        List<Fence> fences = byRoom.get(room);
+        return fences == null ? Long.MAX_VALUE : fences.getFirst().version();
+    }
+
+    void add(Fence fence) {
+        byVersion.put(fence.version(), fence);
+        if (fence.isOfRoom()) {
+            byRoom.computeIfAbsent(fence.room(), _ -> new ArrayList<>(1)).add(fence);
+        }
+    }
+
+    void remove(Fence fence) {
+        byVersion.remove(fence.version());
+        byRoom.computeIfPresent(fence.room(), (_, fences) -> {
+            fences.remove(fence);
+            return fences.isEmpty() ? null : fences;
+        });
+    }
+
+    Consumer<Writer> snapshot() {
+        List<Fence> copy = List.copyOf(all());
+        return out -> out.list(copy, Fence::write);
+    }
+
+    void restore(Reader in) {
+        byVersion.clear();
+        byRoom.clear();
+        in.list(Fence::read).forEach(this::add);
+    }
+}

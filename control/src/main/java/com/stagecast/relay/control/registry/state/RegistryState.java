@@ -1,0 +1,203 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What every member of the registry holds alike: the catalog, and the records that only the registry needs. */
+public final class RegistryState implements ReplicatedState {
+    private static final byte[] NO_RESULT = {};
+
+    private final Catalog catalog;
+    private final CatalogFeed feed;
+    private final Observer observer;
+    private final Fences fences = new Fences();
+    private final List<FormerVoters> formerVoters = new ArrayList<>();
+    private final RecentWrites recentWrites = new RecentWrites();
+    private final EventLog events = new EventLog();
+    private final Webhooks webhooks = new Webhooks();
+    private final Placement placement;
+    private final RoomRules rooms;
+    private final SlotRules slots;
+    private final ClusterRules cluster;
+
+    /** Hears of commands as this member applies them, whoever proposed them. */
+    public interface Observer {
+        void onMark(long nonce);
+
+        void onResult(long nonce, Result result);
+
+        /** Anything may have changed. */
+        void onApplied();
+    }
+
+    public RegistryState(Catalog catalog, CatalogFeed feed, Observer observer) {
+        this.catalog = catalog;
+        this.feed = feed;
+        this.observer = observer;
+        placement = new Placement(catalog);
+        rooms = new RoomRules(catalog, feed, fences, placement, events);
+        slots = new SlotRules(catalog, feed, fences);
+        cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public Fences fences() {
+        return fences;
+    }
+
+    public List<FormerVoters> formerVoters() {
+        return Collections.unmodifiableList(formerVoters);
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    public EventLog events() {
+        return events;
+    }
+
+    public Webhooks webhooks() {
+        return webhooks;
+    }
+
+    @Override
+    public byte[] apply(byte[] logEntry) {
+        Command.fromLogEntry(logEntry).forEach(this::apply);
+        observer.onApplied();
+        return NO_RESULT;
+    }
+
+    /** Moves past every version, grant and epoch that the lost part of the log can have handed out. */
+    public void onRecovered(long wallMs) {
+        if (catalog.version() == 0) {
+            return;
+        }
+        long version = Math.max(catalog.version() + (1 << 20), wallMs * 1000);
+        feed.restore(version, catalog.entries());
+        events.forgetUpTo(version);
+        for (Slot slot : List.copyOf(catalog.slots())) {
+            slots.depose(slot.id(), slot.epoch());
+        }
+        List.copyOf(catalog.rooms().values()).forEach(room -> rooms.regrant(room, wallMs));
+        observer.onApplied();
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        long version = catalog.version();
+        List<Entry> entries = catalog.entries();
+        List<FormerVoters> former = List.copyOf(formerVoters);
+        List<Consumer<Writer>> parts =
+                List.of(fences.snapshot(), recentWrites.snapshot(), events.snapshot(), webhooks.snapshot());
+        return stream -> {
+            Writer out = new Writer().u8(Command.FORMAT).varint(version);
+            out.list(entries, Entry::write).list(former, FormerVoters::write);
+            parts.forEach(part -> part.accept(out));
+            stream.write(out.array(), 0, out.length());
+        };
+    }
+
+    @Override
+    public void restore(InputStream stream) throws IOException {
+        Reader in = new Reader(stream.readAllBytes());
+        try {
+            Command.checkFormat(in);
+            feed.restore(in.varint(), in.list(Entry::read));
+            formerVoters.clear();
+            formerVoters.addAll(in.list(FormerVoters::read));
+            fences.restore(in);
+            recentWrites.restore(in);
+            events.restore(in);
+            webhooks.restore(in);
+        } catch (MalformedException e) {
+            throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
+        }
+        placement.recount();
+        observer.onApplied();
+    }
+
+    private void apply(Command command) {
+        switch (command) {
+            case Command.Mark(long nonce) -> observer.onMark(nonce);
+            case Command.Call call -> observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call)));
+            case Command.Seed(List<Entry> entries) -> {
+                if (catalog.version() == 0) {
+                    feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster
+                }
+            }
+            case Command.Pass(long version) -> pass(version);
+            case Command.Depose(int slot, long epoch) -> slots.depose(slot, epoch);
+            case Command.Fill(int slot, long epoch, String broker) -> slots.fill(slot, epoch, broker);
+            case Command.Enlist(String bridge) -> cluster.enlist(bridge);
+            case Command.Retire(Lane lane, long version) ->
+                formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
+            case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event);
+        }
+    }
+
+    private void pass(long version) {
+        Fence fence = fences.at(version);
+        if (fence == null) {
+            return;
+        }
+        fences.remove(fence);
+        if (fence.isOfRoom()) {
+            rooms.pass(fence);
+        } else {
+            slots.pass(fence);
+        }
+    }
+
+    private Result resultOf(Command.Call call) {
+        long atMs = call.atMs();
+        try {
+            return switch (call.write()) {
+                case Write.CreateRoom w -> new Result.RoomIs(rooms.create(w, atMs));
+                case Write.EndRoom w -> new Result.RoomIs(rooms.end(w.room(), atMs));
+                case Write.AssignCells w -> new Result.RoomIs(rooms.assign(w.room(), w.cells(), atMs));
+                case Write.GrantFloor w ->
+                    new Result.RoomIs(rooms.setFloor(w.room(), w.speaker(), w.expectedGrant(), atMs));
+                case Write.RevokeFloor w -> new Result.RoomIs(rooms.setFloor(w.room(), "", w.expectedGrant(), atMs));
+                case Write.RemoveParticipant w ->
+                    new Result.RoomIs(rooms.removeParticipant(w.room(), w.participant(), atMs));
+                case Write.PutNode w -> change(() -> cluster.putNode(w.node()));
+                case Write.RemoveNode w -> change(() -> cluster.removeNode(w.node()));
+                case Write.PutCell w -> change(() -> cluster.putCell(w.cell(), w.weight()));
+                case Write.RemoveCell w -> change(() -> cluster.removeCell(w.cell(), atMs));
+                case Write.Drain w -> change(() -> cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
+                case Write.CancelDrain w -> change(() -> cluster.drain(w.target(), w.name(), 0));
+                case Write.PutWebhook w ->
+                    change(() -> webhooks.put(w.name(), w.url(), call.nonce(), catalog.version()));
+                case Write.RemoveWebhook w -> change(() -> webhooks.remove(w.name()));
+            };
+        } catch (RefusedException e) {
+            Answer.Failed<?> failed = e.toAnswer();
+            return new Result.Refused(failed.problem(), failed.message());
+        }
+    }
+
+    private Result change(Runnable rule) {
+        rule.run();
+        return new Result.Changed(catalog.version());
+    }
+}

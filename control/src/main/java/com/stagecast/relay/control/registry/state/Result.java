@@ -1,0 +1,35 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** What applying a write came to. A retry gets the same again. */
+public sealed interface Result {
+    record RoomIs(Room room) implements Result {}
+
+    record Changed(long version) implements Result {}
+
+    record Refused(Problem problem, String message) implements Result {}
+
+    static void write(Writer out, Result result) {
+        switch (result) {
+            case RoomIs(Room room) -> Entry.write(out.u8(1), room);
+            case Changed(long version) -> out.u8(2).varint(version);
+            case Refused(Problem problem, String message) ->
+                out.u8(3).choice(problem).text(message);
+        }
+    }
+
+    static Result read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new RoomIs(WriteFormat.entry(in, Room.class));
+            case 2 -> new Changed(in.varint());
+            case 3 -> new Refused(in.choice(Problem.values()), in.text());
+            default -> throw new MalformedException("unknown result");
+        };
+    }
+}

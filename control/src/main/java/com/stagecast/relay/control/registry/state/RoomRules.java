@@ -1,0 +1,161 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Eviction;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.protocol.wire.Lane;
+import java.util.List;
+
+/** What each write does to a room. A rule refuses before it publishes anything. */
+final class RoomRules {
+    /** Every node holds the catalog, at about 300 bytes of heap for each room or eviction. */
+    static final int MAX_ROOMS = 200_000;
+
+    static final int MAX_EVICTIONS = 200_000;
+
+    private final Catalog catalog;
+    private final CatalogFeed feed;
+    private final Fences fences;
+    private final Placement placement;
+    private final EventLog events;
+
+    RoomRules(Catalog catalog, CatalogFeed feed, Fences fences, Placement placement, EventLog events) {
+        this.catalog = catalog;
+        this.feed = feed;
+        this.fences = fences;
+        this.placement = placement;
+        this.events = events;
+    }
+
+    Room create(Write.CreateRoom write, long atMs) {
+        if (catalog.room(write.room()) != null) {
+            throw new RefusedException(Problem.ALREADY_EXISTS, "room \"" + write.room() + "\" exists already");
+        }
+        if (catalog.rooms().size() >= MAX_ROOMS) {
+            throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_ROOMS + " rooms already");
+        }
+        requireCells(write.cells());
+        Slot a = placement.pick(Lane.A, write.region(), null);
+        Slot b = placement.pick(Lane.B, write.region(), a);
+        boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
+        Room room = new Room(nextVersion(), write.room(), write.cells(), a.id(), b.id(), fast, Floor.FREE);
+        placement.count(room, 1);
+        feed.publish(room);
+        return announce(Event.Type.ROOM_CREATED, room, "", atMs);
+    }
+
+    Room end(String name, long atMs) {
+        Room room = require(name);
+        if (!room.floor().pending() && !room.floor().speaker().isEmpty()) {
+            fence(room);
+        }
+        placement.count(room, -1);
+        feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
+        return announce(Event.Type.ROOM_ENDED, room.with(Floor.FREE), "", atMs);
+    }
+
+    Room assign(String name, List<String> cells, long atMs) {
+        Room old = require(name);
+        requireCells(cells);
+        Room room = new Room(old.id(), name, cells, old.slotA(), old.slotB(), old.fastHandoff(), old.floor());
+        feed.publish(room);
+        return announce(Event.Type.CELLS_ASSIGNED, room, "", atMs);
+    }
+
+    /** The empty speaker frees the floor. */
+    Room setFloor(String name, String speaker, long expectedGrant, long atMs) {
+        Room room = require(name);
+        Floor floor = room.floor();
+        if (expectedGrant != Write.ANY_GRANT && expectedGrant != floor.grant()) {
+            throw new RefusedException(
+                    Problem.GRANT_CHANGED, "the room's grant is " + floor.grant() + ", not " + expectedGrant);
+        }
+        if (floor.speaker().equals(speaker)) {
+            return room;
+        }
+        // A floor that is free, and not pending, has been through a barrier since anybody last spoke.
+        boolean pending = !floor.speaker().isEmpty() || fences.oldestOf(name) != Long.MAX_VALUE;
+        return grant(room, speaker, pending, atMs);
+    }
+
+    Room removeParticipant(String name, String participant, long atMs) {
+        Room room = require(name);
+        Eviction earlier = catalog.eviction(room.id(), participant);
+        if (earlier == null && catalog.evictionCount() >= MAX_EVICTIONS) {
+            throw new RefusedException(
+                    Problem.LIMIT_REACHED, MAX_EVICTIONS + " participants are removed from open rooms already");
+        }
+        feed.publish(new Eviction(room.id(), participant, earlier == null ? atMs : Math.max(atMs, earlier.atMs())));
+        announce(Event.Type.PARTICIPANT_REMOVED, room, participant, atMs);
+        return room.floor().speaker().equals(participant) ? grant(room, "", true, atMs) : room;
+    }
+
+    /** Admits whoever has the floor by now, who need not be the speaker that the fence was raised for. */
+    void pass(Fence fence) {
+        Room room = catalog.room(fence.roomId());
+        if (room != null) {
+            feed.publish(room.with(new Floor(room.floor().grant(), room.floor().speaker(), false)));
+        }
+    }
+
+    /** Gives the floor anew under a higher grant, since listeners may have seen grants that the registry has lost. */
+    void regrant(Room room, long atMs) {
+        grant(room, room.floor().speaker(), true, atMs);
+    }
+
+    private Room grant(Room old, String speaker, boolean pending, long atMs) {
+        // Nobody is admitted while the floor is pending, so the fence that is already up serves later grants too.
+        if (pending && !old.floor().pending()) {
+            fence(old);
+        }
+        Room room = old.with(new Floor(nextVersion(), speaker, pending));
+        feed.publish(room);
+        return announce(speaker.isEmpty() ? Event.Type.FLOOR_REVOKED : Event.Type.FLOOR_GRANTED, room, speaker, atMs);
+    }
+
+    private void fence(Room room) {
+        fences.add(new Fence(
+                nextVersion(), room.id(), room.name(), List.of(room.slotA(), room.slotB()), room.fastHandoff()));
+    }
+
+    private Room announce(Event.Type type, Room room, String participant, long atMs) {
+        events.add(new Event(
+                catalog.version(),
+                type,
+                atMs,
+                room.name(),
+                room.id(),
+                participant,
+                room.floor().grant()));
+        return room;
+    }
+
+    private long nextVersion() {
+        return catalog.version() + 1;
+    }
+
+    private Room require(String name) {
+        Room room = catalog.room(name);
+        if (room == null) {
+            throw RefusedException.notFound("room", name);
+        }
+        return room;
+    }
+
+    private void requireCells(List<String> cells) {
+        for (String cell : cells) {
+            if (catalog.cell(cell) == null) {
+                throw new RefusedException(Problem.INVALID, "there is no cell \"" + cell + "\"");
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.RoomInfo.Handoff;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.ops.Write.Target;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** How a {@link Write} is kept in the log. */
+final class WriteFormat {
+    private WriteFormat() {}
+
+    static void write(Writer out, Write<?> write) {
+        switch (write) {
+            case Write.CreateRoom w ->
+                out.u8(1)
+                        .text(w.room())
+                        .list(w.cells(), Writer::text)
+                        .choice(w.handoff())
+                        .text(w.region());
+            case Write.EndRoom w -> out.u8(2).text(w.room());
+            case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
+            case Write.GrantFloor w ->
+                out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
+            case Write.RevokeFloor w -> out.u8(5).text(w.room()).u64(w.expectedGrant());
+            case Write.RemoveParticipant w -> out.u8(6).text(w.room()).text(w.participant());
+            case Write.PutNode w -> Entry.write(out.u8(7), w.node());
+            case Write.RemoveNode w -> out.u8(8).text(w.node());
+            case Write.PutCell w -> out.u8(9).text(w.cell()).varint(w.weight());
+            case Write.RemoveCell w -> out.u8(10).text(w.cell());
+            case Write.Drain w -> out.u8(11).choice(w.target()).text(w.name()).varint(w.withinMs());
+            case Write.CancelDrain w -> out.u8(12).choice(w.target()).text(w.name());
+            case Write.PutWebhook w -> out.u8(13).text(w.name()).text(w.url());
+            case Write.RemoveWebhook w -> out.u8(14).text(w.name());
+        }
+    }
+
+    static Write<?> read(Reader in) {
+        return switch (in.u8()) {
+            case 1 -> new Write.CreateRoom(in.text(), in.list(Reader::text), in.choice(Handoff.values()), in.text());
+            case 2 -> new Write.EndRoom(in.text());
+            case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
+            case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64());
+            case 5 -> new Write.RevokeFloor(in.text(), in.u64());
+            case 6 -> new Write.RemoveParticipant(in.text(), in.text());
+            case 7 -> new Write.PutNode(entry(in, Node.class));
+            case 8 -> new Write.RemoveNode(in.text());
+            case 9 -> new Write.PutCell(in.text(), in.count());
+            case 10 -> new Write.RemoveCell(in.text());
+            case 11 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint());
+            case 12 -> new Write.CancelDrain(in.choice(Target.values()), in.text());
+            case 13 -> new Write.PutWebhook(in.text(), in.text());
+            case 14 -> new Write.RemoveWebhook(in.text());
+            default -> throw new MalformedException("unknown write");
+        };
+    }
+
+    static <E extends Entry> E entry(Reader in, Class<E> kind) {
+        Entry entry = Entry.read(in);
+        if (!kind.isInstance(entry)) {
+            throw new MalformedException("expected a " + kind.getSimpleName());
+        }
+        return kind.cast(entry);
+    }
+}
