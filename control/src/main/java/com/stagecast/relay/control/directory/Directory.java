@@ -129,6 +129,7 @@ public final class Directory implements ReplicatedState {
     }
 
     /** Batches may be lost, so every server must claim its seats afresh, under a number that was never used. */
+    @Override
     public void onRecovered(long wallMs) {
         end(_ -> true);
         lastTenure = Math.max(lastTenure, wallMs);

@@ -17,4 +17,10 @@ public interface ReplicatedState {
 
     /** Replaces the whole state by a snapshot's. */
     void restore(InputStream in) throws IOException;
+
+    /**
+     * An operator has restored or recovered the group, so acknowledged commands may be missing. Like a command, it runs
+     * at the same place in the log on every member, with the same time.
+     */
+    default void onRecovered(long wallMs) {}
 }

@@ -88,6 +88,7 @@ public final class RegistryState implements ReplicatedState {
     }
 
     /** Moves past every version, grant and epoch that the lost part of the log can have handed out. */
+    @Override
     public void onRecovered(long wallMs) {
         if (catalog.version() == 0) {
             return;

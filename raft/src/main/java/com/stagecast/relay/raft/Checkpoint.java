@@ -1,0 +1,102 @@
+package com.stagecast.relay.raft;
+
+import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.raft.gate.Standing;
+import com.stagecast.relay.raft.net.Impairment;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** Puts each of Raft's calls to the {@link Gate}. A call that it stops fails as if the member were down. */
+final class Checkpoint {
+    private final Gate gate;
+    private final Impairment impairment;
+    private long electionTerm;
+    private long electionStartNs;
+
+    Checkpoint(Gate gate, Impairment impairment) {
+        this.gate = gate;
+        this.impairment = impairment;
+    }
+
+    RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerProtocol voter) throws IOException {
+        long startNs = request.getPreVote() ? System.nanoTime() : startOfElection(request.getCandidateTerm());
+        impairment.beforeExchange(request.getServerRequest().getReplyId().toStringUtf8());
+        checkVote(request);
+        RequestVoteReplyProto reply = voter.requestVote(request);
+        if (System.nanoTime() - startNs > Gate.VOTE_LIFE.toNanos()) {
+            throw new IOException("the vote came too late to count");
+        }
+        // Ratis would ignore a voter with an empty log, which would leave a restored group without a leader. It would
+        // also shut down on the word of a leader that does not list it yet. The gate decides both.
+        return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
+    }
+
+    private synchronized long startOfElection(long term) throws IOException {
+        if (term < electionTerm) {
+            throw new IOException("a later election has begun");
+        }
+        if (term > electionTerm) {
+            electionTerm = term;
+            electionStartNs = System.nanoTime();
+        }
+        return electionStartNs;
+    }
+
+    RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
+        hear(request.getServerRequest());
+        checkVote(request);
+        return self.requestVote(request);
+    }
+
+    private void checkVote(RequestVoteRequestProto request) throws IOException {
+        TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
+        if (!gate.allowsVote(
+                request.getPreVote(), request.getCandidateTerm(), last.getTerm() == 0 ? Standing.NOTHING : last)) {
+            throw new IOException("the gate allows no such vote");
+        }
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request, RaftServer self)
+            throws IOException {
+        RaftRpcRequestProto call = request.getServerRequest();
+        hear(call);
+        if (request.getLeaderTerm() >= gate.minimumTerm()) {
+            return self.appendEntriesAsync(request);
+        }
+        // As the member would have answered had it remembered its term. The leader then steps down.
+        return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(call.getRequestorId())
+                        .setReplyId(call.getReplyId())
+                        .setRaftGroupId(call.getRaftGroupId())
+                        .setCallId(call.getCallId()))
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(gate.minimumTerm())
+                .setIsHearbeat(request.getEntriesCount() == 0)
+                .build());
+    }
+
+    void checkSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        hear(request.getServerRequest());
+        if (request.getLeaderTerm() < gate.minimumTerm()) {
+            throw new IOException("the sender no longer leads");
+        }
+    }
+
+    private void hear(RaftRpcRequestProto call) throws IOException {
+        impairment.beforeExchange(call.getRequestorId().toStringUtf8());
+        if (!gate.hasFloor()) {
+            throw new IOException("this member is waiting for " + gate.waitingFor());
+        }
+    }
+}

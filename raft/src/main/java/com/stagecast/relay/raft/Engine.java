@@ -1,0 +1,205 @@
+package com.stagecast.relay.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.raft.gate.Standing;
+import com.stagecast.relay.raft.gate.Standing.Disk;
+import com.stagecast.relay.raft.net.Call;
+import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.raft.store.DataDirectory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a Ratis server, from a checked directory and a closed gate to a fault or a stop. Any thread may call it. */
+final class Engine implements AutoCloseable {
+    private static final long TRANSFER_LIMIT_MS = 1000;
+
+    final Gate gate;
+    final Applier applier;
+    final Transport transport;
+    /** Completes with the first sign that this life cannot go on. */
+    final CompletableFuture<Throwable> fault = new CompletableFuture<>();
+
+    private final Setup setup;
+    private final DataDirectory directory;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+
+    Engine(
+            Setup setup,
+            GrpcTlsConfig tls,
+            DataDirectory directory,
+            Replica replica,
+            Proposals proposals,
+            Supplier<CompletableFuture<byte[]>> backup)
+            throws IOException {
+        this.setup = setup;
+        this.directory = directory;
+        gate = setup.tuning().gate().get();
+        applier = new Applier(setup, directory, replica, proposals, fault::complete);
+        Parameters parameters = new Parameters();
+        GrpcConfigKeys.TLS.setConf(parameters, tls);
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters,
+                (builder, types) -> builder.withOption(ChannelOption.SO_REUSEADDR, true)
+                        .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                        .addService(Call.serve(Map.of(
+                                Call.STANDING, this::answerCensus,
+                                Call.SET_MEMBERS, this::setMembers,
+                                Call.BACKUP, _ -> backup.get()))));
+        Checkpoint checkpoint = new Checkpoint(gate, setup.impairment());
+        transport = new Transport(parameters, checkpoint, setup.impairment(), directory.snapshots(), fault::complete);
+        parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(setup.name()))
+                .setGroup(RaftGroup.valueOf(setup.group().id(), peers(setup.seeds())))
+                .setStateMachine(applier)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.of(setup, directory))
+                .setParameters(parameters)
+                .build();
+        division = server.getDivision(setup.group().id());
+    }
+
+    void start() throws IOException {
+        server.start();
+    }
+
+    DivisionInfo info() {
+        return division.getInfo();
+    }
+
+    RaftLog log() {
+        return division.getRaftLog();
+    }
+
+    boolean leads() {
+        return info().isLeader() && applier.readyTerm() == info().getCurrentTerm() && !fault.isDone();
+    }
+
+    @Nullable
+    String leader() {
+        RaftPeerId leader = info().getLeaderId();
+        return leader == null ? null : leader.toString();
+    }
+
+    CompletableFuture<RaftClientReply> append(ClientId client, long call, byte[] entry) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(setup.group().id())
+                .setCallId(call)
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        // The server's own method goes through a thread pool, which reorders.
+        return attempt(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+    }
+
+    void handOver(RaftPeerId successor) throws IOException {
+        server.transferLeadership(new TransferLeadershipRequest(
+                ClientId.randomId(), server.getId(), setup.group().id(), 0, successor, TRANSFER_LIMIT_MS));
+    }
+
+    Standing standing() throws IOException {
+        TermIndex last = orSnapshot(log().getLastEntryTermIndex());
+        long term = Math.max(info().getCurrentTerm(), gate.minimumTerm());
+        return new Standing(setup.name(), term, last, disk(last), gate.isCaughtUp(), info().isLeader(), members());
+    }
+
+    List<Member> members() {
+        RaftConfiguration members = division.getRaftConf();
+        return Stream.concat(members.getCurrentPeers().stream(), members.getPreviousPeers().stream())
+                .map(Member::of)
+                .distinct()
+                .toList();
+    }
+
+    TermIndex lastSynced() {
+        return orSnapshot(log().getTermIndex(log().getFlushIndex()));
+    }
+
+    private TermIndex orSnapshot(@Nullable TermIndex entry) {
+        SnapshotInfo snapshot = applier.getLatestSnapshot();
+        TermIndex base = snapshot == null ? Standing.NOTHING : snapshot.getTermIndex();
+        return entry != null && entry.compareTo(base) > 0 ? entry : base;
+    }
+
+    private Disk disk(TermIndex last) throws IOException {
+        if (directory.isDamaged()) {
+            return Disk.DAMAGED;
+        }
+        if (last.equals(Standing.NOTHING)) {
+            return Disk.EMPTY;
+        }
+        boolean used = applier.snapshotIsUsed();
+        for (long index = last.getIndex(); !used && log().getTermIndex(index) != null; index--) {
+            used = log().get(index).hasStateMachineLogEntry();
+        }
+        return used ? Disk.USED : Disk.UNUSED;
+    }
+
+    private CompletableFuture<byte[]> answerCensus(byte[] asker) {
+        return attempt(() -> {
+            setup.impairment().beforeExchange(new String(asker, UTF_8));
+            return CompletableFuture.completedFuture(standing().toBytes());
+        });
+    }
+
+    private CompletableFuture<byte[]> setMembers(byte[] request) {
+        List<RaftPeer> members = peers(new Reader(request).list(Member::read));
+        return attempt(() -> server.setConfigurationAsync(new SetConfigurationRequest(
+                        ClientId.randomId(), server.getId(), setup.group().id(), 0, members)))
+                .thenCompose(reply -> reply.isSuccess()
+                        ? CompletableFuture.completedFuture(new byte[0])
+                        : CompletableFuture.failedFuture(reply.getException()));
+    }
+
+    private static List<RaftPeer> peers(List<Member> members) {
+        return members.stream().map(Member::toPeer).toList();
+    }
+
+    private static <T> CompletableFuture<T> attempt(CheckedSupplier<CompletableFuture<T>, IOException> call) {
+        try {
+            return call.get();
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+}

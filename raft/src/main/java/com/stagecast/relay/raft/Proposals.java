@@ -1,0 +1,102 @@
+package com.stagecast.relay.raft;
+
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Entry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.ratis.protocol.ClientId;
+import org.jspecify.annotations.Nullable;
+
+/** The log as its machine sees it: the commands that it has submitted and not yet heard of. On the machine's thread. */
+final class Proposals implements ReplicatedLog {
+    /** What is left of an entry after Ratis's fields and ours. */
+    static final int MAX_COMMAND_BYTES = DataDirectory.MAX_ENTRY_BYTES - 1024;
+
+    static final int MAX_IN_FLIGHT = 1024;
+    private static final long MAX_BYTES_IN_FLIGHT = 16 << 20;
+    private static final long PATIENCE_S = 5;
+
+    private record Pending(int bytes, Consumer<Outcome> done) {}
+
+    private final Env env;
+    private final Supplier<@Nullable Engine> running;
+    private final Executor submitter;
+    private final ClientId client = ClientId.randomId();
+    private final Map<Long, Pending> pending = new HashMap<>();
+    private long bytesInFlight;
+    private long nextCall;
+
+    /** @param submitter one thread, which keeps commands in order and may block on Ratis's locks */
+    Proposals(Env env, Supplier<@Nullable Engine> running, Executor submitter) {
+        this.env = env;
+        this.running = running;
+        this.submitter = submitter;
+    }
+
+    @Override
+    public void submit(byte[] command, Consumer<Outcome> done) {
+        submit(Entry.COMMAND, command, done);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
+    void submit(Entry kind, byte[] body, Consumer<Outcome> done) {
+        Engine engine = running.get();
+        if (engine == null || !engine.leads()) {
+            refuse("not_leader", done);
+        } else if (body.length > MAX_COMMAND_BYTES) {
+            refuse("too_large", done);
+        } else if (pending.size() >= MAX_IN_FLIGHT || bytesInFlight + body.length > MAX_BYTES_IN_FLIGHT) {
+            refuse("too_many", done);
+        } else {
+            long call = nextCall++;
+            byte[] entry = kind.with(body);
+            pending.put(call, new Pending(body.length, done));
+            bytesInFlight += body.length;
+            // Success is reported as the entry is applied, so that the caller sees the state that it left.
+            CompletableFuture.supplyAsync(() -> engine.append(client, call, entry), submitter)
+                    .thenCompose(reply -> reply)
+                    .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
+                    .whenComplete((reply, failure) -> {
+                        if (failure != null || !reply.isSuccess()) {
+                            env.post(() -> settle(client, call, new Outcome.Unknown()));
+                        }
+                    });
+        }
+    }
+
+    private void refuse(String reason, Consumer<Outcome> done) {
+        env.counters().get("log_refused_total:" + reason).increment();
+        env.post(() -> done.accept(new Outcome.Refused()));
+    }
+
+    /** Tells the submitter, if the entry is ours and it has not been told yet. */
+    void settle(ClientId author, long call, Outcome outcome) {
+        Pending waiting = author.equals(client) ? pending.remove(call) : null;
+        if (waiting != null) {
+            bytesInFlight -= waiting.bytes();
+            if (outcome instanceof Outcome.Unknown) {
+                env.counters().get("log_unknown_total").increment();
+            }
+            waiting.done().accept(outcome);
+        }
+    }
+
+    @Override
+    public boolean isLeader() {
+        Engine engine = running.get();
+        return engine != null && engine.leads();
+    }
+
+    @Override
+    public @Nullable String leader() {
+        Engine engine = running.get();
+        return engine == null ? null : engine.leader();
+    }
+}

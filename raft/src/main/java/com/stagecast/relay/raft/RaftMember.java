@@ -1,0 +1,213 @@
+package com.stagecast.relay.raft;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.net.GroupTls;
+import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Entry;
+import com.stagecast.relay.raft.store.Repair;
+import com.stagecast.relay.raft.store.UnusableDataException;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's member of the registry or of its cell's directory. When its disk fails or fills up, the member leaves the
+ * group and tries again by itself, so that the node's other roles carry on.
+ */
+public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+    private static final long RETRY_MS = 2000;
+
+    private final Env env;
+    private final Identity identity;
+    private final Setup setup;
+    private final ExecutorService submitter;
+    private final Proposals proposals;
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private volatile @Nullable Engine running;
+    private volatile @Nullable Replica replica;
+    private volatile @Nullable Thread keeper;
+
+    /** The group is the seeds that have this role, and for a directory this cell. */
+    public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory) {
+        this(context, role, bind, directory, Impairment.NONE);
+    }
+
+    public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory, Impairment impairment) {
+        this(
+                context.env(),
+                context.identity(),
+                new Setup(
+                        Group.of(context.self(), role),
+                        context.self().name(),
+                        Group.of(context.self(), role).membersAmong(context.seeds()),
+                        new InetSocketAddress(
+                                bind, context.self().addressOf(role).port()),
+                        directory,
+                        context.env().counters(),
+                        impairment,
+                        Setup.Tuning.STANDARD));
+    }
+
+    RaftMember(Env env, Identity identity, Setup setup) {
+        this.env = env;
+        this.identity = identity;
+        this.setup = setup;
+        submitter = Executors.newSingleThreadExecutor(thread("submit").factory());
+        proposals = new Proposals(env, () -> running, submitter);
+    }
+
+    /** Returns at once. The state is first touched by a task that is posted to its machine. */
+    @Override
+    public ReplicatedLog open(ReplicatedState state) {
+        Replica opened = new Replica(env, state, failure);
+        replica = opened;
+        keeper = thread("upkeep").start(() -> keep(opened));
+        return proposals;
+    }
+
+    /** Whether this member has caught up and knows of a leader. */
+    public boolean isReady() {
+        Engine engine = running;
+        return engine != null && engine.gate.isCaughtUp() && engine.leader() != null;
+    }
+
+    /** Completes if the member has stopped for a cause that only an operator can remove. */
+    public CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    private void keep(Replica state) {
+        ExitUtils.disableSystemExit();
+        try {
+            GrpcTlsConfig tls = GroupTls.of(identity, setup.group());
+            do {
+                try {
+                    live(state, tls);
+                } catch (UnusableDataException | BindException e) {
+                    throw e;
+                } catch (IOException | RuntimeException e) {
+                    LOG.error(
+                            "{} leaves {} and will try again: {}",
+                            setup.name(),
+                            setup.group().name(),
+                            e.toString());
+                    setup.counters().get("log_faults_total").increment();
+                }
+            } while (!closing.await(RETRY_MS, TimeUnit.MILLISECONDS));
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            failure.complete(e);
+        }
+    }
+
+    private void live(Replica state, GrpcTlsConfig tls) throws IOException, InterruptedException {
+        try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
+            repair(directory);
+            requireFreePort();
+            try (Engine engine = new Engine(setup, tls, directory, state, proposals, () -> backup(state))) {
+                engine.start();
+                running = engine;
+                if (closing.getCount() > 0) {
+                    new Upkeep(setup, engine, state, directory).run(tls);
+                }
+                if (closing.getCount() > 0) {
+                    throw new IOException(engine.fault.join());
+                }
+            } finally {
+                running = null;
+                setup.counters().get("log_caught_up").set(0);
+                setup.counters().get("log_leads").set(0);
+            }
+        }
+    }
+
+    private void repair(DataDirectory directory) throws IOException {
+        for (String finding : Repair.run(directory).findings()) {
+            LOG.warn("{} of {} found damage: {}", setup.name(), setup.group().name(), finding);
+            setup.counters().get("log_damaged_files_total").increment();
+        }
+        if (directory.isDamaged() && setup.seeds().size() == 1) {
+            throw new UnusableDataException(setup.path() + " is damaged and has no other member to catch up from: use "
+                    + "`stagecast records restore`, or `stagecast records recover` to go on with what is left");
+        }
+    }
+
+    /** Ratis would bury the cause. */
+    private void requireFreePort() throws IOException {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.setReuseAddress(true);
+            probe.bind(setup.bind());
+        } catch (BindException e) {
+            throw new BindException("cannot listen on TCP " + setup.bind() + ": " + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<byte[]> backup(Replica state) {
+        CompletableFuture<Outcome> barrier = new CompletableFuture<>();
+        env.post(() -> proposals.submit(Entry.BARRIER, new byte[0], barrier::complete));
+        return barrier.thenCompose(outcome -> outcome instanceof Outcome.Applied
+                        ? state.capture()
+                        : CompletableFuture.failedFuture(new IOException(setup.name() + " does not lead")))
+                .thenApplyAsync(this::archive, Thread::startVirtualThread);
+    }
+
+    private byte[] archive(Replica.Capture capture) {
+        try {
+            return new Archive(setup.group().name(), new byte[0], capture.state(), List.of()).toBytes();
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private Thread.Builder thread(String job) {
+        return Thread.ofPlatform().daemon().name(setup.name() + "-log-" + job);
+    }
+
+    /** Returns when the port and the directory are free. */
+    @Override
+    public void close() {
+        closing.countDown();
+        Replica state = replica;
+        Engine engine = running;
+        Thread thread = keeper;
+        if (state != null) {
+            state.close();
+        }
+        if (engine != null) {
+            engine.fault.complete(new IOException("closed"));
+        }
+        try {
+            if (thread != null) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        submitter.shutdown();
+    }
+}

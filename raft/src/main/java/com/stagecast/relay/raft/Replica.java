@@ -1,0 +1,124 @@
+package com.stagecast.relay.raft;
+
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.Entry;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands committed entries from Ratis's threads to the state on its machine's thread. It outlives restarts of the {@link
+ * Engine} and skips what they replay, so the state never goes back.
+ */
+final class Replica {
+    /** A machine that falls behind holds Ratis up, rather than filling its own queue of tasks. */
+    private static final int MAX_QUEUED = 64;
+
+    private final Env env;
+    private final ReplicatedState state;
+    private final CompletableFuture<Throwable> failure;
+    private final Semaphore room = new Semaphore(MAX_QUEUED);
+    private byte @Nullable [] initialState;
+    private volatile boolean closed;
+    private volatile TermIndex applied = TermIndex.valueOf(0, -1);
+
+    /** The state as it was after an entry. */
+    record Capture(TermIndex last, ReplicatedState.Snapshot snapshot) {
+        byte[] state() throws IOException {
+            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            snapshot.writeTo(out);
+            return out.toByteArray();
+        }
+    }
+
+    /** A state that throws completes {@code failure}, since it may now differ from its peers. */
+    Replica(Env env, ReplicatedState state, CompletableFuture<Throwable> failure) {
+        this.env = env;
+        this.state = state;
+        this.failure = failure;
+    }
+
+    void apply(TermIndex at, byte[] entry, Consumer<Outcome> done) {
+        post(() -> {
+            if (at.getIndex() > applied.getIndex()) {
+                initialState();
+                byte[] result = Entry.apply(entry, state);
+                applied = at;
+                done.accept(new Outcome.Applied(result));
+            }
+        });
+    }
+
+    void restore(TermIndex at, Archive archive) {
+        post(() -> {
+            if (at.getIndex() > applied.getIndex()) {
+                byte[] initial = initialState();
+                state.restore(new ByteArrayInputStream(archive.state().length == 0 ? initial : archive.state()));
+                archive.entries().forEach(entry -> Entry.apply(entry, state));
+                applied = at;
+            }
+        });
+    }
+
+    /** Taken before the first change, for an archive that starts from nothing. */
+    private byte[] initialState() throws IOException {
+        if (initialState == null) {
+            initialState = new Capture(applied, state.snapshot()).state();
+        }
+        return initialState;
+    }
+
+    CompletableFuture<Capture> capture() {
+        CompletableFuture<Capture> capture = new CompletableFuture<>();
+        env.post(() -> capture.complete(new Capture(applied, state.snapshot())));
+        return capture;
+    }
+
+    long appliedIndex() {
+        return applied.getIndex();
+    }
+
+    /** Runs a task on the machine's thread, after all that was handed over before it. */
+    void post(Task task) {
+        if (awaitRoom()) {
+            env.post(() -> {
+                room.release();
+                try {
+                    if (!closed) {
+                        task.run();
+                    }
+                } catch (IOException | RuntimeException e) {
+                    closed = true;
+                    failure.complete(e);
+                }
+            });
+        }
+    }
+
+    /** Uninterruptible, since dropping one entry and applying the next would corrupt the state. */
+    private boolean awaitRoom() {
+        room.acquireUninterruptibly();
+        if (closed) {
+            room.release();
+        }
+        return !closed;
+    }
+
+    /** Frees Ratis's threads from waiting for a machine that may have stopped. */
+    void close() {
+        closed = true;
+        room.release();
+    }
+
+    interface Task {
+        void run() throws IOException;
+    }
+}

@@ -1,0 +1,134 @@
+package com.stagecast.relay.raft;
+
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.raft.gate.CensusTaker;
+import com.stagecast.relay.raft.net.Caller;
+import com.stagecast.relay.raft.store.DataDirectory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The chores of a running {@link Engine}, on the member's own thread. */
+final class Upkeep {
+    private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+
+    private static final long TICK_MS = 250;
+    private static final long CENSUS_GAP_MS = 50;
+    private static final long REDIAL_AFTER_MS = 3000;
+    private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
+
+    private final Setup setup;
+    private final Engine engine;
+    private final Replica replica;
+    private final DataDirectory directory;
+    private final long startNs = System.nanoTime();
+    private long followersHadIndex = -1;
+    private long ticks;
+
+    Upkeep(Setup setup, Engine engine, Replica replica, DataDirectory directory) {
+        this.setup = setup;
+        this.engine = engine;
+        this.replica = replica;
+        this.directory = directory;
+    }
+
+    /** Returns when the engine has a fault. */
+    void run(GrpcTlsConfig tls) throws IOException, InterruptedException {
+        try (Caller caller = new Caller(tls)) {
+            catchUp(new CensusTaker(caller, setup.impairment(), setup.seeds()));
+        }
+        while (pause(TICK_MS)) {
+            compact();
+            List<FollowerInfo> followers = engine.transport.followers();
+            handOverIfSlow(followers);
+            if (++ticks % (REDIAL_AFTER_MS / TICK_MS) == 0) {
+                followers.stream()
+                        .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > REDIAL_AFTER_MS)
+                        .forEach(follower -> engine.transport.redial(follower.getId()));
+            }
+        }
+    }
+
+    private void catchUp(CensusTaker census) throws IOException, InterruptedException {
+        Duration remindAt = REMIND_EVERY;
+        while (!engine.gate.isCaughtUp()) {
+            Duration uptime = Duration.ofNanos(System.nanoTime() - startNs);
+            engine.gate.onCensus(census.take(engine.standing()), uptime);
+            if (uptime.compareTo(remindAt) > 0) {
+                LOG.warn(
+                        "{} of {} is waiting for {}",
+                        setup.name(),
+                        setup.group().name(),
+                        engine.gate.waitingFor());
+                remindAt = uptime.plus(REMIND_EVERY);
+            }
+            if (!pause(uptime.compareTo(REMIND_EVERY) < 0 ? CENSUS_GAP_MS : TICK_MS)) {
+                return;
+            }
+            engine.gate.onSynced(engine.lastSynced());
+        }
+        directory.clearDamageMark();
+    }
+
+    private void compact() throws IOException, InterruptedException {
+        if (engine.applier.wantsCompaction()) {
+            try {
+                engine.applier.compact(replica.capture().get(TICK_MS * 4, TimeUnit.MILLISECONDS), engine.log());
+            } catch (TimeoutException | ExecutionException busy) {
+                setup.counters().get("log_snapshots_put_off_total").increment();
+            }
+        }
+    }
+
+    /**
+     * Ratis commits nothing that the leader has not synced, so a leader with a slow or stuck disk would hold up a healthy
+     * majority for ever. It hands over when it still lacks what a majority of others had a tick ago.
+     */
+    private void handOverIfSlow(List<FollowerInfo> followers) throws IOException {
+        List<FollowerInfo> bestFirst = followers.stream()
+                .map(follower -> Map.entry(follower.getMatchIndex(), follower))
+                .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
+                .map(Map.Entry::getValue)
+                .toList();
+        int majority = (followers.size() + 1) / 2 + 1;
+        if (bestFirst.size() < majority) {
+            followersHadIndex = -1;
+        } else if (engine.log().getFlushIndex() < followersHadIndex) {
+            followersHadIndex = -1;
+            setup.counters().get("log_slow_disk_handovers_total").increment();
+            engine.handOver(bestFirst.getFirst().getId());
+        } else {
+            followersHadIndex = bestFirst.get(majority - 1).getMatchIndex();
+        }
+    }
+
+    /** Returns whether the engine is still sound. */
+    private boolean pause(long millis) throws InterruptedException {
+        publish();
+        try {
+            engine.fault.get(millis, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException | ExecutionException sound) {
+            if (!engine.info().isAlive()) {
+                engine.fault.complete(new IOException("Ratis has shut itself down"));
+            }
+        }
+        return !engine.fault.isDone();
+    }
+
+    private void publish() {
+        Counters counters = setup.counters();
+        counters.get("log_caught_up").set(engine.gate.isCaughtUp() ? 1 : 0);
+        counters.get("log_leads").set(engine.leads() ? 1 : 0);
+        counters.get("log_term").set(engine.info().getCurrentTerm());
+        counters.get("log_applied_index").set(replica.appliedIndex());
+    }
+}

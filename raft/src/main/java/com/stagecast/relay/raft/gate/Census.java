@@ -1,0 +1,71 @@
+package com.stagecast.relay.raft.gate;
+
+import com.stagecast.relay.raft.gate.Standing.Disk;
+import com.stagecast.relay.raft.net.Member;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** One round of asking the group where it stands, by a member that does not trust its own disk. */
+public record Census(Standing self, List<Standing> others) {
+    /** The group according to the longest log, since an old disk may hold an old list. */
+    public List<Member> members() {
+        return longest().members();
+    }
+
+    long term() {
+        return all().mapToLong(Standing::term).max().orElseThrow();
+    }
+
+    TermIndex last() {
+        return longest().last();
+    }
+
+    List<String> silent() {
+        return members().stream()
+                .map(Member::name)
+                .filter(name -> all().noneMatch(standing -> standing.name().equals(name)))
+                .toList();
+    }
+
+    /**
+     * Whether a majority that needs no disk's word has answered, with the leader of the newest term in it. That majority
+     * meets every majority that this member was part of, and the leader has every entry that can still be committed on
+     * the strength of an acknowledgement which this member has forgotten.
+     */
+    boolean hasLedMajority() {
+        List<Standing> sure = inGroup().filter(Standing::caughtUp).toList();
+        return isMajority(sure.size())
+                && sure.stream().anyMatch(standing -> standing.leads() && standing.term() == term());
+    }
+
+    /** Whether so many disks are gone that an acknowledged write may be on none of the rest. */
+    boolean hasLostMajority() {
+        long lost = inGroup()
+                .filter(standing -> standing.disk() == Disk.EMPTY || standing.disk() == Disk.DAMAGED)
+                .count();
+        return isMajority(lost)
+                && inGroup().anyMatch(standing -> standing.disk() == Disk.USED || standing.disk() == Disk.DAMAGED);
+    }
+
+    boolean isMember(String name) {
+        return members().stream().anyMatch(member -> member.name().equals(name));
+    }
+
+    private boolean isMajority(long count) {
+        return count > members().size() / 2;
+    }
+
+    private Standing longest() {
+        return all().max(Comparator.comparing(Standing::last)).orElseThrow();
+    }
+
+    private Stream<Standing> inGroup() {
+        return all().filter(standing -> isMember(standing.name()));
+    }
+
+    private Stream<Standing> all() {
+        return Stream.concat(Stream.of(self), others.stream());
+    }
+}

@@ -1,0 +1,63 @@
+package com.stagecast.relay.raft.gate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.raft.net.Call;
+import com.stagecast.relay.raft.net.Caller;
+import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.raft.net.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks members for their {@link Standing}. */
+public final class CensusTaker {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Caller caller;
+    private final Impairment impairment;
+    private List<Member> lastHeardOf;
+
+    /** @param seeds the group according to the cluster file */
+    public CensusTaker(Caller caller, Impairment impairment, List<Member> seeds) {
+        this.caller = caller;
+        this.impairment = impairment;
+        this.lastHeardOf = seeds;
+    }
+
+    /** Blocks until each member that this one knows of has answered, or has had its time. */
+    public Census take(Standing self) {
+        Set<Member> targets = new LinkedHashSet<>(self.members());
+        targets.addAll(lastHeardOf);
+        targets.removeIf(member -> member.name().equals(self.name()));
+        Census census = new Census(self, ask(targets, self.name(), PATIENCE));
+        if (!census.others().isEmpty()) {
+            lastHeardOf = census.members();
+        }
+        return census;
+    }
+
+    /** The answers that come in time, each from the member that was meant. */
+    public List<Standing> ask(Collection<Member> members, String asker, Duration limit) {
+        List<CompletableFuture<Optional<Standing>>> answers =
+                members.stream().map(member -> ask(member, asker, limit)).toList();
+        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    }
+
+    private CompletableFuture<Optional<Standing>> ask(Member member, String asker, Duration limit) {
+        try {
+            impairment.beforeExchange(member.name());
+        } catch (IOException cut) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return caller.call(member, Call.STANDING, asker.getBytes(UTF_8), limit)
+                .thenApply(bytes ->
+                        Optional.of(Standing.read(bytes)).filter(it -> it.name().equals(member.name())))
+                .exceptionally(silent -> Optional.empty());
+    }
+}

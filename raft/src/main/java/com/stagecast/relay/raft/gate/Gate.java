@@ -1,0 +1,103 @@
+package com.stagecast.relay.raft.gate;
+
+import java.time.Duration;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a member that has just started from breaking promises which its disk has forgotten. Nothing on a disk shows that
+ * it was rolled back, so this holds at every start: the member takes no part until the others have told it the highest
+ * term and the highest entry that it can have known, and it counts those as its own until its log has reached them.
+ *
+ * <p>One thread feeds it, and any thread may ask it.
+ */
+public final class Gate {
+    /**
+     * A candidate counts no vote that it gets later than this after it first asked. So once a member has been up for this
+     * long, no election that it voted in before can still be won by votes that are yet to be cast.
+     */
+    public static final Duration VOTE_LIFE = Duration.ofSeconds(1);
+
+    private record Floor(long term, TermIndex entry, boolean mayElect) {}
+
+    private volatile @Nullable Floor floor;
+    private volatile boolean caughtUp;
+    private volatile String waitingFor = "its first answers";
+    private @Nullable Census previous;
+
+    /** A gate that trusts the disk, as plain Raft does. Tests use it to show what the gate prevents. */
+    public static Gate trusting() {
+        Gate gate = new Gate();
+        gate.floor = new Floor(-1, Standing.NOTHING, true);
+        gate.caughtUp = true;
+        return gate;
+    }
+
+    /** Takes a census that began when the member had been up for {@code uptime}. */
+    public void onCensus(Census census, Duration uptime) {
+        boolean enough = census.silent().isEmpty() || (census.hasLedMajority() && uptime.compareTo(VOTE_LIFE) > 0);
+        Census before = previous;
+        previous = enough ? census : null;
+        if (!enough) {
+            waitingFor = "an answer from " + String.join(", ", census.silent());
+        } else if (before != null) {
+            settle(before, census);
+        }
+    }
+
+    /**
+     * It takes two rounds in a row, because an entry can move from a member not yet asked to one already asked while the
+     * first loses its disk. The entry may fall again, since a power cut takes unsynced entries that nobody else has.
+     */
+    private void settle(Census first, Census second) {
+        boolean member = second.isMember(second.self().name());
+        boolean lost = second.hasLostMajority();
+        long term = Math.max(minimumTerm(), Math.max(first.term(), second.term()));
+        TermIndex entry = first.last().compareTo(second.last()) > 0 ? first.last() : second.last();
+        floor = new Floor(term, entry, member && !lost);
+        if (!member) {
+            waitingFor = "`stagecast records set-members` to make it a member";
+        } else if (lost) {
+            waitingFor = "`stagecast records recover`, because most members have lost their data";
+        } else {
+            waitingFor = "a leader to send it the log";
+        }
+    }
+
+    /** Takes the last entry that this member has synced. */
+    public void onSynced(TermIndex last) {
+        Floor now = floor;
+        if (now != null && now.mayElect() && last.compareTo(now.entry()) >= 0) {
+            floor = new Floor(now.term(), Standing.NOTHING, true);
+            caughtUp = true;
+        }
+    }
+
+    /** Whether this member may vote for a candidate, itself included. It may have voted in any term up to the floor. */
+    public boolean allowsVote(boolean preVote, long term, TermIndex candidateLast) {
+        Floor now = floor;
+        return now != null
+                && now.mayElect()
+                && (preVote || term > now.term())
+                && candidateLast.compareTo(now.entry()) >= 0;
+    }
+
+    /** Whether this member may take entries from a leader of at least {@link #minimumTerm}. */
+    public boolean hasFloor() {
+        return floor != null;
+    }
+
+    public long minimumTerm() {
+        Floor now = floor;
+        return now == null ? 0 : now.term();
+    }
+
+    public boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** For the operator, while the member has not caught up. */
+    public String waitingFor() {
+        return waitingFor;
+    }
+}

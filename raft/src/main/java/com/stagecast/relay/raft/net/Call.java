@@ -1,0 +1,71 @@
+package com.stagecast.relay.raft.net;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.util.JavaUtils;
+
+/** What a member answers besides Raft's own calls, on the same port and under the same TLS. */
+public enum Call {
+    /** From the caller's name to the member's standing. */
+    STANDING,
+    /** From a list of members to nothing, once they are the group. The leader alone answers. */
+    SET_MEMBERS,
+    /** From nothing to an archive of all that was acknowledged before the call. The leader alone answers. */
+    BACKUP;
+
+    private static final String SERVICE = "stagecast.Member";
+
+    public static ServerServiceDefinition serve(Map<Call, Function<byte[], CompletableFuture<byte[]>>> handlers) {
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(SERVICE);
+        handlers.forEach((call, handler) -> service.addMethod(
+                call.method(), ServerCalls.asyncUnaryCall((request, reply) -> answer(handler, request, reply))));
+        return service.build();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Either outcome goes to the caller.
+    private static void answer(
+            Function<byte[], CompletableFuture<byte[]>> handler, byte[] request, StreamObserver<byte[]> reply) {
+        CompletableFuture.completedFuture(request).thenCompose(handler).whenComplete((bytes, failure) -> {
+            if (failure == null) {
+                reply.onNext(bytes);
+                reply.onCompleted();
+            } else {
+                String why = JavaUtils.unwrapCompletionException(failure).getMessage();
+                reply.onError(Status.FAILED_PRECONDITION.withDescription(why).asException());
+            }
+        });
+    }
+
+    MethodDescriptor<byte[], byte[]> method() {
+        return MethodDescriptor.newBuilder(new Bytes(), new Bytes())
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name()))
+                .build();
+    }
+
+    private static final class Bytes implements MethodDescriptor.Marshaller<byte[]> {
+        @Override
+        public InputStream stream(byte[] value) {
+            return new ByteArrayInputStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream in) {
+            try {
+                return in.readAllBytes();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package com.stagecast.relay.raft.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.raft.net.Group;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/** One member's files, which it holds locked while this is open. docs/storage.md describes them. */
+public final class DataDirectory implements AutoCloseable {
+    /** The version of the layout, of Ratis's files and of ours. */
+    public static final int FORMAT = 1;
+
+    public static final int MAX_ENTRY_BYTES = 1 << 20;
+
+    private static final Pattern LABEL = Pattern.compile("(?s)stagecast records (\\d{1,9})\n(.*)\n[0-9a-f]+\n");
+
+    private final Path root;
+    private final Group group;
+    private final FileChannel lock;
+    private String[] syncedNames = {};
+
+    private DataDirectory(Path root, Group group, FileChannel lock) {
+        this.root = root;
+        this.group = group;
+        this.lock = lock;
+    }
+
+    /** Creates the directory if need be. Refuses one that is in use, of another group or in an unknown format. */
+    public static DataDirectory open(Path path, Group group) throws IOException {
+        Path root = path.toAbsolutePath().normalize();
+        Durable.createDirectories(root);
+        FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        DataDirectory directory = new DataDirectory(root, group, lock);
+        try {
+            directory.takeLock();
+            directory.checkLabel();
+            Durable.createDirectories(directory.log());
+            return directory;
+        } catch (IOException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    private void takeLock() throws IOException {
+        try {
+            if (lock.tryLock() == null) {
+                throw new UnusableDataException(root + " is in use by a running node");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new UnusableDataException(root + " is in use by this process");
+        }
+    }
+
+    private void checkLabel() throws IOException {
+        Path file = root.resolve("format");
+        String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        Matcher found = LABEL.matcher(text);
+        if (!found.matches() || !text.equals(label(Integer.parseInt(found.group(1)), found.group(2)))) {
+            Durable.write(file, label(FORMAT, group.name()).getBytes(UTF_8));
+            return;
+        }
+        requireKnownFormat(Integer.parseInt(found.group(1)));
+        if (!found.group(2).equals(group.name())) {
+            throw new UnusableDataException(root + " holds " + found.group(2) + ", not " + group.name());
+        }
+    }
+
+    static String label(int format, String group) {
+        String text = "stagecast records " + format + "\n" + group + "\n";
+        CRC32C crc = new CRC32C();
+        crc.update(text.getBytes(UTF_8));
+        return text + Long.toHexString(crc.getValue()) + "\n";
+    }
+
+    static void requireKnownFormat(int format) throws UnusableDataException {
+        if (format != FORMAT) {
+            throw new UnusableDataException(
+                    "the records are in format " + format + ", and this build reads only format " + FORMAT);
+        }
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    /** The folder under which Ratis keeps one of its own for the group. */
+    public Path ratis() {
+        return root.resolve("ratis");
+    }
+
+    public Snapshots snapshots() {
+        return new Snapshots(groupFolder().resolve("sm"));
+    }
+
+    /** Whether entries were lost to damage, and the member has not caught up since. */
+    public boolean isDamaged() {
+        return Files.exists(damageMark());
+    }
+
+    public void clearDamageMark() throws IOException {
+        Files.deleteIfExists(damageMark());
+    }
+
+    /** Makes new and renamed log files durable, which Ratis leaves to chance. For the thread that writes the log. */
+    public void syncLogNames() throws IOException {
+        String[] names = log().toFile().list();
+        if (names == null || !Arrays.equals(names, syncedNames)) {
+            Durable.sync(log());
+            syncedNames = names == null ? new String[0] : names;
+        }
+    }
+
+    void markDamaged() throws IOException {
+        Durable.write(damageMark(), new byte[0]);
+    }
+
+    Path groupFolder() {
+        return ratis().resolve(group.id().getUuid().toString());
+    }
+
+    Path log() {
+        return groupFolder().resolve("current");
+    }
+
+    Path resolve(String name) {
+        return root.resolve(name);
+    }
+
+    private Path damageMark() {
+        return root.resolve("damaged");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

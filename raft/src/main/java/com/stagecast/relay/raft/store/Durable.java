@@ -1,0 +1,45 @@
+package com.stagecast.relay.raft.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** File operations that survive a power cut once they return. */
+public final class Durable {
+    private Durable() {}
+
+    /** Replaces a file whole, or not at all. */
+    public static void write(Path file, byte[] bytes) throws IOException {
+        Path partial = file.resolveSibling(file.getFileName() + ".partial");
+        Files.write(partial, bytes);
+        sync(partial);
+        move(partial, file);
+    }
+
+    static void move(Path from, Path to) throws IOException {
+        Files.move(from, to, ATOMIC_MOVE);
+        sync(parentOf(to));
+    }
+
+    static void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(parentOf(directory));
+            Files.createDirectories(directory);
+            sync(parentOf(directory));
+        }
+    }
+
+    static void sync(Path fileOrDirectory) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path parentOf(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

@@ -1,0 +1,31 @@
+package com.stagecast.relay.raft.store;
+
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** The kinds of entry in a log or an {@link Archive}. An entry is its kind's number, then its body. */
+public enum Entry {
+    /** A command for the replicated state. */
+    COMMAND,
+    /** Changes nothing. A member that has applied it has applied all that was acknowledged before it. */
+    BARRIER,
+    /** An operator restored or recovered the group, at the Unix time in the body. */
+    RECOVERED;
+
+    public byte[] with(byte[] body) {
+        return new Writer().choice(this).raw(body).toBytes();
+    }
+
+    public static byte[] apply(byte[] entry, ReplicatedState state) {
+        Reader in = new Reader(entry);
+        return switch (in.choice(values())) {
+            case COMMAND -> state.apply(in.raw(in.remaining()));
+            case BARRIER -> new byte[0];
+            case RECOVERED -> {
+                state.onRecovered(in.u64());
+                yield new byte[0];
+            }
+        };
+    }
+}

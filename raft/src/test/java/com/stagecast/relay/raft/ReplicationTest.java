@@ -1,0 +1,117 @@
+package com.stagecast.relay.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Group;
+import java.net.BindException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.NetUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicationTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void appliesCommandsInTheOrderSubmittedAndKeepsThem() {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            TestMember leader = group.leader();
+            List<String> commands =
+                    IntStream.rangeClosed(1, 500).mapToObj(Integer::toString).toList();
+            List<CompletableFuture<Outcome>> outcomes =
+                    commands.stream().map(leader::submit).toList();
+
+            assertThat(outcomes)
+                    .map(outcome -> new String(((Outcome.Applied) outcome.join()).result(), UTF_8))
+                    .isEqualTo(commands);
+            group.stopAll();
+            assertThat(group.startAll().leader().lines()).isEqualTo(commands);
+        }
+    }
+
+    @Test
+    void carriesTheLargestCommandAndRefusesALargerOne() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String largest = "large " + "x".repeat(Proposals.MAX_COMMAND_BYTES - 6);
+            TestMember leader = group.write(largest);
+
+            assertThat(leader.submit(largest + "x").join()).isEqualTo(new Outcome.Refused());
+            assertThat(group.settledLines()).contains("large");
+        }
+    }
+
+    @Test
+    void acknowledgesNothingBeforeItIsSyncedAndBoundsWhatWaits() {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            TestMember leader = group.leader();
+            leader.syncTime = Duration.ofDays(1);
+            List<CompletableFuture<Outcome>> outcomes = IntStream.rangeClosed(0, Proposals.MAX_IN_FLIGHT)
+                    .mapToObj(_ -> leader.submit("stuck"))
+                    .toList();
+
+            assertThat(outcomes.getLast().join()).isEqualTo(new Outcome.Refused());
+            assertThat(outcomes.getFirst().join()).isEqualTo(new Outcome.Unknown());
+            assertThat(leader.lines()).isEmpty();
+        }
+    }
+
+    @Test
+    void aCutOffLeaderAcknowledgesNothingAndItsSuccessorHasEverything() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember old = group.write("before");
+            group.isolate(old.name);
+
+            assertThat(old.submit("alone").join()).isNotInstanceOf(Outcome.Applied.class);
+            assertThat(group.leader().lines()).contains("before");
+            group.write("after");
+            group.reconnect(old.name);
+            assertThat(group.settledLines()).contains("before", "after").doesNotContain("alone");
+        }
+    }
+
+    @Test
+    void answersOnlyMembersOfItsOwnGroup() {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            Identity member = TestMember.identity(TestMember.CLUSTER_KEY, "peer", TestMember.GROUP);
+            SigningKey otherKey = SigningKey.generate(new Random(2));
+            List<Identity> strangers = List.of(
+                    TestMember.identity(TestMember.CLUSTER_KEY, "other-cell", new Group(Role.DIRECTORY, "west")),
+                    TestMember.identity(TestMember.CLUSTER_KEY, "other-role", new Group(Role.VOICE, "east")),
+                    TestMember.identity(otherKey, "other-cluster", TestMember.GROUP),
+                    new Identity(otherKey, member.certificate(), member.trust()));
+
+            assertThat(answers(group, member)).isEqualTo(1);
+            assertThat(strangers).allMatch(stranger -> answers(group, stranger) == 0);
+        }
+    }
+
+    @Test
+    void namesAPortThatIsTaken() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1);
+                ServerSocket taken = new ServerSocket()) {
+            taken.bind(NetUtils.createSocketAddr(group.seeds.getFirst().address()));
+
+            assertThat(group.start("m0").member.failure().join())
+                    .isInstanceOf(BindException.class)
+                    .hasMessageContaining(":" + taken.getLocalPort());
+        }
+    }
+
+    private static int answers(TestGroup group, Identity identity) {
+        try (GroupAdmin admin = new GroupAdmin(identity, TestMember.GROUP, group.seeds)) {
+            return admin.status().size();
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package com.stagecast.relay.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.protocol.secure.Certificate;
+import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.raft.net.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.apache.ratis.util.NetUtils;
+
+/** A running member around a {@link Ledger}, with a disk and a network that can be made to fail. */
+final class TestMember implements Impairment, AutoCloseable {
+    static final Group GROUP = new Group(Role.DIRECTORY, "east");
+    static final SigningKey CLUSTER_KEY = SigningKey.generate(new Random(1));
+
+    final String name;
+    final RaftMember member;
+    volatile Predicate<String> cutFrom;
+    volatile Duration syncTime = Duration.ZERO;
+    volatile boolean diskIsFull;
+
+    private final ThreadEnv env = new ThreadEnv();
+    private final Ledger ledger = new Ledger();
+    private final ReplicatedLog log;
+
+    TestMember(Member self, List<Member> seeds, Path path, Setup.Tuning tuning, Predicate<String> cutFrom) {
+        this.name = self.name();
+        this.cutFrom = cutFrom;
+        Setup setup = new Setup(
+                GROUP, name, seeds, NetUtils.createSocketAddr(self.address()), path, env.counters(), this, tuning);
+        member = new RaftMember(env, identity(CLUSTER_KEY, name, GROUP), setup);
+        log = env.ask(() -> member.open(ledger));
+    }
+
+    static Identity identity(SigningKey clusterKey, String name, Group group) {
+        SigningKey key = SigningKey.generate(new Random(name.hashCode()));
+        Certificate certificate =
+                Certificate.issue(clusterKey, name, List.of(group.role()), group.cell(), key.publicKey());
+        return new Identity(key, certificate, new Trust(CLUSTER_KEY.publicKey()));
+    }
+
+    CompletableFuture<Outcome> submit(String command) {
+        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        env.post(() -> log.submit(command.getBytes(UTF_8), outcome::complete));
+        return outcome;
+    }
+
+    boolean leads() {
+        return env.ask(log::isLeader);
+    }
+
+    List<String> lines() {
+        return env.ask(() -> List.copyOf(ledger.lines));
+    }
+
+    long counter(String counter) {
+        return env.counters().get(counter).value();
+    }
+
+    @Override
+    public void beforeSync() throws IOException {
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < syncTime.toNanos()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        if (diskIsFull) {
+            throw new IOException("No space left on device");
+        }
+    }
+
+    @Override
+    public void beforeExchange(String peer) throws IOException {
+        if (cutFrom.test(peer)) {
+            throw new IOException("cut");
+        }
+    }
+
+    @Override
+    public void close() {
+        syncTime = Duration.ZERO;
+        member.close();
+    }
+}

@@ -1,0 +1,51 @@
+package com.stagecast.relay.raft;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** A machine's thread, with no socket. */
+final class ThreadEnv implements Env {
+    private final ExecutorService thread =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private final Counters counters = new Counters();
+
+    <T> T ask(Supplier<T> question) {
+        return CompletableFuture.supplyAsync(question, thread).join();
+    }
+
+    @Override
+    public void post(Runnable task) {
+        thread.execute(task);
+    }
+
+    @Override
+    public Counters counters() {
+        return counters;
+    }
+
+    @Override
+    public long nowNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return RandomGenerator.getDefault();
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        throw new UnsupportedOperationException("the log sends no datagrams");
+    }
+}
