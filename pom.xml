@@ -181,7 +181,7 @@
       </dependency>
       <dependency>
         <groupId>io.prometheus</groupId>
-        <artifactId>prometheus-metrics-core</artifactId>
+        <artifactId>prometheus-metrics-exposition-textformats</artifactId>
         <version>1.10.0</version>
       </dependency>
       <dependency>

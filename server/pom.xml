@@ -32,7 +32,7 @@
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-core</artifactId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,10 @@
 package com.stagecast.relay.cli;
 
+import com.stagecast.relay.cli.cluster.UpCommand;
+import com.stagecast.relay.cli.cluster.DownCommand;
+import com.stagecast.relay.cli.cluster.TokenCommand;
+import com.stagecast.relay.cli.cluster.NodeCommand;
+import com.stagecast.relay.cli.cluster.KeysCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -24,6 +29,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            TokenCommand.class,
+            NodeCommand.class,
+            KeysCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,125 @@
+package com.stagecast.relay.cli.cluster;
+
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "up", description = "Start a cluster on this machine, or start again the one that was here.")
+public final class UpCommand implements Callable<Integer> {
+    private static final int USUAL_PORT = 7400;
+    private static final int MAX_NODES = 100;
+    private static final Duration READY_WITHIN = Duration.ofSeconds(120);
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    private final DirOption cluster = new DirOption();
+
+    @Option(names = "--cells", description = "For a new cluster (default: ${DEFAULT-VALUE}).")
+    private int cells = 2;
+
+    @Option(names = "--voice-servers", description = "In each cell of a new cluster (default: ${DEFAULT-VALUE}).")
+    private int voiceServers = 2;
+
+    @Option(names = "--seats", description = "On each voice server of a new cluster (default: ${DEFAULT-VALUE}).")
+    private int seats = 1000;
+
+    @Option(names = "--port", description = "A new cluster's first port (default: " + USUAL_PORT + ", if it is free).")
+    private int port;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterDir dir = cluster.dir();
+        if (!dir.exists()) {
+            ClusterDir.create(dir.path(), layOut());
+        } else if (Stream.of("--cells", "--voice-servers", "--seats", "--port")
+                .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
+            throw new IllegalArgumentException(dir.clusterFile()
+                    + " already sets this cluster's size and ports. Leave those options out, or name a new --dir.");
+        } else {
+            dir.issueKeys(false);
+        }
+        startMissingNodes(dir);
+        printHowToUse(dir);
+        return 0;
+    }
+
+    private ClusterFile layOut() throws IOException {
+        long nodes = 3 + (long) cells * voiceServers;
+        if (cells < 1 || voiceServers < 2 || nodes > MAX_NODES) {
+            throw new IllegalArgumentException("a local cluster has at least 1 cell, at least 2 voice servers in each,"
+                    + " and at most " + MAX_NODES + " nodes");
+        }
+        if (port < 0 || port + nodes * NodeConfig.PORTS > 0x10000) {
+            throw new IllegalArgumentException("--port must leave room for " + nodes * NodeConfig.PORTS + " ports");
+        }
+        if (port == 0) {
+            port = FreePorts.areFree(USUAL_PORT, (int) nodes) ? USUAL_PORT : FreePorts.forNodes((int) nodes);
+        }
+        return ClusterFile.of(Layout.compact(cells, voiceServers, seats, port));
+    }
+
+    private void startMissingNodes(ClusterDir dir) throws IOException {
+        LocalCluster nodes = LocalCluster.adopt(dir);
+        List<String> running = nodes.running();
+        List<String> missing = dir.read().names().stream().filter(name -> !running.contains(name)).toList();
+        if (!missing.isEmpty()) {
+            spec.commandLine().getErr().println("Starting " + String.join(", ", missing) + "...");
+        }
+        try {
+            for (String name : missing) {
+                nodes.start(name, Jvm.LIGHT.under(List.of("setsid"))); // so that it outlives the terminal
+            }
+            nodes.awaitReady(READY_WITHIN);
+        } catch (IOException e) {
+            if (running.isEmpty()) {
+                nodes.close();
+            }
+            throw e;
+        }
+    }
+
+    private void printHowToUse(ClusterDir dir) throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        ClusterFile file = dir.read();
+        out.printf("""
+                The cluster is up: %d nodes, with their files and logs in %s
+
+                  relay URL  %s
+                  API        %s  (trust %s)
+                  metrics    %s/metrics
+                """,
+                file.nodes().size(),
+                dir.path(),
+                dir.relayUrl(),
+                dir.apiUrls().getFirst(),
+                dir.authorityFile(),
+                file.nodes(Role.VOICE).getFirst().url(NodeConfig.Service.METRICS));
+        out.println();
+        if (spec.commandLine().getParseResult().hasMatchedOption("--dir")) {
+            out.println("  export STAGECAST_DIR='" + dir.path().toString().replace("'", "'\\''") + "'");
+        }
+        out.print("""
+                  ./stagecast token --room final --sub fan
+                  ./stagecast down
+                """);
+        out.flush();
+    }
+}

@@ -1,0 +1,171 @@
+package com.stagecast.relay.server;
+
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.keys.SafeFiles;
+import com.stagecast.relay.server.keys.Secrets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The folder that holds a cluster's description, keys and data. A host needs only the public files and its own nodes'
+ * keys.
+ *
+ * <pre>
+ * cluster.toml  jwks.json  ca.pem  relay.url    public
+ * keys/NODE/                                    one node's secrets
+ * secrets/                                      the operator's
+ * data/NODE/                                    what a node has stored
+ * </pre>
+ */
+public record ClusterDir(Path path) {
+    private static final int MAX_DOORS = 6;
+
+    /** Writes the cluster file, and then {@link #issueKeys}. Secrets and data that are already there stay. */
+    public static ClusterDir create(Path path, ClusterFile file) throws IOException {
+        ClusterDir dir = new ClusterDir(path);
+        String toml = file.toToml();
+        ClusterFile.parse(toml);
+        SafeFiles.writePublic(dir.clusterFile(), toml);
+        dir.issueKeys(false);
+        return dir;
+    }
+
+    /** Generates the root secrets if the cluster is new, and brings every node's keys into line with the file. */
+    public void issueKeys(boolean renewTls) throws IOException {
+        ClusterFile file = read();
+        Secrets secrets = secrets();
+        if (!secrets.exist()) {
+            if (Files.exists(relayUrlFile())) {
+                throw new IllegalArgumentException(
+                        "this cluster already has keys, but its secrets are not in " + secrets.folder());
+            }
+            secrets.generate();
+        }
+        if (!Files.exists(jwksFile())) {
+            trustOnlyNewestTokenKey();
+        }
+        if (!Files.exists(authorityFile())) {
+            SafeFiles.writePublic(authorityFile(), secrets.authorityCertificate());
+        }
+        secrets.issue(file.nodes(), this::keys, renewTls);
+        SafeFiles.writePublic(
+                relayUrlFile(), new RelayUrl(doors(file), secrets.clusterKey().publicKey()) + "\n");
+    }
+
+    /** Makes a new token key, and trusts it beside those that were trusted. */
+    public void rotateTokenKey() throws IOException {
+        requireSecrets();
+        try {
+            List<JWK> trusted =
+                    new ArrayList<>(JWKSet.parse(Files.readString(jwksFile())).getKeys());
+            secrets().replaceTokenKey();
+            trusted.addAll(JWKSet.parse(minter().jwks()).getKeys());
+            SafeFiles.writePublic(jwksFile(), new JWKSet(trusted) + "\n");
+        } catch (ParseException e) {
+            throw new IllegalArgumentException(jwksFile() + " is not a JSON Web Key Set: " + e.getMessage(), e);
+        }
+    }
+
+    public void trustOnlyNewestTokenKey() throws IOException {
+        SafeFiles.writePublic(jwksFile(), minter().jwks() + "\n");
+    }
+
+    public Minter minter() throws IOException {
+        requireSecrets();
+        return secrets().minter();
+    }
+
+    private void requireSecrets() throws IOException {
+        if (!secrets().exist()) {
+            read();
+            throw new IllegalArgumentException("this needs the cluster's secrets, which are not in "
+                    + secrets().folder());
+        }
+    }
+
+    public boolean exists() {
+        return Files.exists(clusterFile());
+    }
+
+    public ClusterFile read() throws IOException {
+        if (!exists()) {
+            throw new IllegalArgumentException("there is no cluster in " + path
+                    + ": 'stagecast up' starts a local one, and --dir names another folder");
+        }
+        return ClusterFile.read(clusterFile());
+    }
+
+    public Path clusterFile() {
+        return path.resolve("cluster.toml");
+    }
+
+    /** The public keys that tokens are checked against. */
+    public Path jwksFile() {
+        return path.resolve("jwks.json");
+    }
+
+    /** The certificate that HTTPS clients must trust. */
+    public Path authorityFile() {
+        return path.resolve("ca.pem");
+    }
+
+    public String relayUrl() throws IOException {
+        return Files.readString(relayUrlFile()).strip();
+    }
+
+    public List<URI> apiUrls() throws IOException {
+        return read().nodes(Role.REGISTRY).stream()
+                .map(node -> URI.create(node.url(NodeConfig.Service.API)))
+                .toList();
+    }
+
+    public Secrets secrets() {
+        return new Secrets(path.resolve("secrets"));
+    }
+
+    public NodeKeys keys(String node) {
+        return new NodeKeys(path.resolve("keys").resolve(node));
+    }
+
+    public Path data(String node) {
+        return path.resolve("data").resolve(node);
+    }
+
+    private Path relayUrlFile() {
+        return path.resolve("relay.url");
+    }
+
+    /** The first voice server of every cell, then the second of each, and so on. */
+    private static List<InetSocketAddress> doors(ClusterFile file) {
+        Map<String, Integer> seenInCell = new HashMap<>();
+        Map<String, Integer> rank = new HashMap<>();
+        List<NodeConfig> servers = file.nodes(Role.VOICE);
+        servers.forEach(
+                server -> rank.put(server.name(), seenInCell.merge(server.node().cell(), 1, Integer::sum)));
+        return servers.stream()
+                .sorted(Comparator.comparing(server -> rank.getOrDefault(server.name(), 0)))
+                .limit(MAX_DOORS)
+                .map(server -> InetSocketAddress.createUnresolved(
+                        server.hostNames().stream()
+                                .findFirst()
+                                .orElse(server.advertisedIp().getHostAddress()),
+                        server.node().addressOf(Role.VOICE).port()))
+                .toList();
+    }
+}

@@ -1,0 +1,74 @@
+package com.stagecast.relay.server.config;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The one TOML file that describes a cluster. It holds no secret. */
+public record ClusterFile(List<NodeConfig> nodes) {
+    public static final String DEFAULT_REGION = "home";
+    public static final int DEFAULT_SEATS = 8000;
+
+    /** Nodes that each bind the address that they advertise. */
+    public static ClusterFile of(List<Node> nodes) {
+        return new ClusterFile(nodes.stream().map(NodeConfig::of).toList());
+    }
+
+    public static ClusterFile read(Path file) throws IOException {
+        try {
+            return parse(Files.readString(file));
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(file + " is not UTF-8 text, as TOML must be", e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException}, with the place and the cause, for a file that is not right. */
+    public static ClusterFile parse(String toml) {
+        Table top = Table.parse(toml).allow(List.of("node"));
+        ClusterFile file =
+                new ClusterFile(top.tables("node").stream().map(NodeTable::read).toList());
+        Soundness.check(file.seeds());
+        return file;
+    }
+
+    public List<Node> seeds() {
+        return nodes.stream().map(NodeConfig::node).toList();
+    }
+
+    public List<NodeConfig> nodes(Role role) {
+        return nodes.stream().filter(config -> config.node().has(role)).toList();
+    }
+
+    public List<String> names() {
+        return nodes.stream().map(NodeConfig::name).toList();
+    }
+
+    public NodeConfig node(String name) {
+        return nodes.stream()
+                .filter(config -> config.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the cluster file has no node \"" + name + "\"; it has " + String.join(", ", names())));
+    }
+
+    public String toToml() {
+        TomlMapper toml = new TomlMapper();
+        try {
+            StringBuilder out = new StringBuilder("# A Stagecast cluster. docs/configuration.md explains each key.\n");
+            for (NodeConfig node : nodes) {
+                out.append("\n[[node]]\n").append(toml.writeValueAsString(NodeTable.write(node)));
+            }
+            return out.toString();
+        } catch (JsonProcessingException e) {
+            throw new AssertionError("strings, numbers and lists are all TOML", e);
+        }
+    }
+}

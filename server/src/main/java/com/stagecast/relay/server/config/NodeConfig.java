@@ -1,0 +1,77 @@
+package com.stagecast.relay.server.config;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/**
+ * One node's entry in the cluster file.
+ *
+ * @param node what the rest of the cluster knows of it
+ * @param bind the address that its sockets listen on
+ * @param hostNames DNS names that lead to it, for its TLS certificate and for URLs
+ */
+public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, VoiceTuning tuning) {
+    /** How many ports a node owns, counting from its first. */
+    public static final int PORTS = 8;
+
+    /** What a node serves beside its roles' own ports, each at a distance from its first port. */
+    public enum Service {
+        EDGE(0),
+        METRICS(1),
+        API(2),
+        WEBRTC(5),
+        RTP(6);
+
+        private final int offset;
+
+        Service(int offset) {
+            this.offset = offset;
+        }
+    }
+
+    /** A node that binds the address that it advertises. */
+    public static NodeConfig of(Node node) {
+        return new NodeConfig(node, node.address().toSocketAddress().getAddress(), List.of(), VoiceTuning.DEFAULT);
+    }
+
+    public NodeConfig with(VoiceTuning newTuning) {
+        return new NodeConfig(node, bind, hostNames, newTuning);
+    }
+
+    public String name() {
+        return node.name();
+    }
+
+    public InetAddress advertisedIp() {
+        return node.address().toSocketAddress().getAddress();
+    }
+
+    public Address bindOf(Role role) {
+        return Address.of(new InetSocketAddress(bind, node.addressOf(role).port()));
+    }
+
+    public InetSocketAddress bindOf(Service service) {
+        return new InetSocketAddress(bind, addressOf(service).port());
+    }
+
+    public Address addressOf(Service service) {
+        return node.address().withPort(node.address().port() + service.offset);
+    }
+
+    /** Browsers trust plain HTTP to their own machine, and would warn about the cluster's own certificate. */
+    public boolean servesEdgeOverTls() {
+        return !bind.isLoopbackAddress();
+    }
+
+    /** Where an HTTP service is reached from outside, without a final slash. */
+    public String url(Service service) {
+        boolean tls = service == Service.API || (service == Service.EDGE && servesEdgeOverTls());
+        Address address = addressOf(service);
+        return (tls ? "https://" : "http://")
+                + (hostNames.isEmpty() ? address : hostNames.getFirst() + ":" + address.port());
+    }
+}

@@ -1,0 +1,177 @@
+package com.stagecast.relay.server.config;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads and writes one {@code [[node]]} table. */
+final class NodeTable {
+    private static final List<String> KEYS = List.of(
+            "name",
+            "roles",
+            "address",
+            "bind",
+            "host_names",
+            "cell",
+            "lane",
+            "spare",
+            "region",
+            "machine",
+            "seats",
+            "frames_per_datagram",
+            "send_threads",
+            "xdp_interface");
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+    private static final Pattern IP_AND_PORT = Pattern.compile("(\\[.*]|[^:]*):([0-9]{1,5})");
+    private static final Pattern IP = Pattern.compile(".*:.*|((0|[1-9][0-9]{0,2})\\.){3}(0|[1-9][0-9]{0,2})");
+
+    private NodeTable() {}
+
+    static NodeConfig read(Table in) {
+        in.allow(KEYS);
+        List<Role> roles = in.texts("roles").stream()
+                .map(role -> choice(in, "roles", role, Role.values()))
+                .distinct()
+                .toList();
+        if (roles.isEmpty()) {
+            throw in.bad("roles must name at least one of " + words(Role.values()));
+        }
+        onlyFor(in, roles, List.of("cell"), Role.VOICE, Role.BRIDGE, Role.DIRECTORY);
+        onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
+        onlyFor(in, roles, List.of("spare"), Role.BROKER);
+        onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
+        Address address = address(in);
+        InetAddress ip = address.toSocketAddress().getAddress();
+        Node node = new Node(
+                name(in, "name"),
+                roles,
+                isInCell(roles) ? name(in, "cell") : "",
+                isInLane(roles) ? choice(in, "lane", in.text("lane"), Lane.values()) : Lane.A,
+                in.flag("spare"),
+                in.text("region", ClusterFile.DEFAULT_REGION),
+                in.text("machine", ip.getHostAddress()),
+                address,
+                roles.contains(Role.VOICE) ? in.number("seats", ClusterFile.DEFAULT_SEATS, 1_000_000) : 0,
+                0);
+        VoiceTuning tuning = new VoiceTuning(
+                in.numberOrAuto("frames_per_datagram", 3),
+                in.numberOrAuto("send_threads", 64),
+                in.text("xdp_interface", ""));
+        return new NodeConfig(node, in.has("bind") ? ip(in, "bind", in.text("bind")) : ip, hostNames(in), tuning);
+    }
+
+    /** Leaves out what is at its default. */
+    static ObjectNode write(NodeConfig config) {
+        Node node = config.node();
+        ObjectNode out = JsonNodeFactory.instance.objectNode().put("name", node.name());
+        node.roles().stream().map(NodeTable::word).forEach(out.putArray("roles")::add);
+        out.put("address", node.address().toString());
+        putUnless(
+                out,
+                "bind",
+                config.bind().getHostAddress(),
+                config.advertisedIp().getHostAddress());
+        config.hostNames().forEach(name -> out.withArrayProperty("host_names").add(name));
+        putUnless(out, "cell", isInCell(node.roles()) ? node.cell() : "", "");
+        putUnless(out, "lane", isInLane(node.roles()) ? word(node.lane()) : "", "");
+        putUnless(out, "spare", node.spare(), false);
+        putUnless(out, "region", node.region(), ClusterFile.DEFAULT_REGION);
+        putUnless(out, "machine", node.machine(), config.advertisedIp().getHostAddress());
+        if (node.has(Role.VOICE)) {
+            out.put("seats", node.seats());
+            putUnless(out, "frames_per_datagram", config.tuning().framesPerDatagram(), VoiceTuning.AUTO);
+            putUnless(out, "send_threads", config.tuning().sendThreads(), VoiceTuning.AUTO);
+            putUnless(out, "xdp_interface", config.tuning().xdpInterface(), "");
+        }
+        return out;
+    }
+
+    private static void putUnless(ObjectNode out, String key, Object value, Object usual) {
+        if (!value.equals(usual)) {
+            out.putPOJO(key, value);
+        }
+    }
+
+    private static boolean isInCell(List<Role> roles) {
+        return roles.contains(Role.VOICE) || roles.contains(Role.BRIDGE) || roles.contains(Role.DIRECTORY);
+    }
+
+    private static boolean isInLane(List<Role> roles) {
+        return roles.contains(Role.BRIDGE) || roles.contains(Role.BROKER);
+    }
+
+    private static void onlyFor(Table in, List<Role> roles, List<String> keys, Role... users) {
+        for (String key : keys) {
+            if (in.has(key) && Arrays.stream(users).noneMatch(roles::contains)) {
+                throw in.bad(key + " is only for nodes with one of the roles " + words(users));
+            }
+        }
+    }
+
+    private static String name(Table in, String key) {
+        String name = in.text(key);
+        if (!NAME.matcher(name).matches()) {
+            throw in.bad(key + " must be 1 to 63 ASCII letters, digits, '.', '_' or '-', not \"" + name + "\"");
+        }
+        return name;
+    }
+
+    private static List<String> hostNames(Table in) {
+        for (String name : in.texts("host_names")) {
+            if (!HOST_NAME.matcher(name).matches()) {
+                throw in.bad("host_names must be DNS names, not \"" + name + "\"");
+            }
+        }
+        return in.texts("host_names");
+    }
+
+    private static Address address(Table in) {
+        Matcher parts = IP_AND_PORT.matcher(in.text("address"));
+        int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+        int highest = 0x10000 - NodeConfig.PORTS;
+        if (port < 1 || port > highest) {
+            throw in.bad("address must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highest + ", not \""
+                    + in.text("address") + "\"");
+        }
+        InetAddress ip = ip(in, "address", parts.group(1));
+        if (ip.isAnyLocalAddress()) {
+            throw in.bad("address is what others send to, so it cannot be " + parts.group(1) + "; bind can");
+        }
+        return Address.of(new InetSocketAddress(ip, port));
+    }
+
+    /** Refuses the short and octal forms of IPv4, which different programs read differently. */
+    private static InetAddress ip(Table in, String key, String text) {
+        try {
+            return InetAddress.ofLiteral(IP.matcher(text).matches() ? text : "");
+        } catch (IllegalArgumentException e) {
+            throw in.bad(key + " needs an IP address, not \"" + text + "\"; DNS names go in host_names");
+        }
+    }
+
+    private static <E extends Enum<E>> E choice(Table in, String key, String text, E[] choices) {
+        return Arrays.stream(choices)
+                .filter(choice -> choice.name().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> in.bad(key + " has \"" + text + "\", which is not one of " + words(choices)));
+    }
+
+    private static String word(Enum<?> choice) {
+        return choice.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static List<String> words(Enum<?>[] choices) {
+        return Arrays.stream(choices).map(NodeTable::word).toList();
+    }
+}

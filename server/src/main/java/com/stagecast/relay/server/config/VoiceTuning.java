@@ -1,0 +1,13 @@
+package com.stagecast.relay.server.config;
+
+/**
+ * How a voice server sends.
+ *
+ * @param framesPerDatagram 1 to 3, or {@link #AUTO} to follow the load
+ * @param sendThreads how many threads make the system calls, or {@link #AUTO} to follow the number of cores
+ * @param xdpInterface the network interface to send on through AF_XDP, or empty for ordinary UDP
+ */
+public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface) {
+    public static final int AUTO = 0;
+    public static final VoiceTuning DEFAULT = new VoiceTuning(AUTO, AUTO, "");
+}

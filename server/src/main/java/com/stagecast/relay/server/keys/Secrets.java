@@ -1,0 +1,77 @@
+package com.stagecast.relay.server.keys;
+
+import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.text.ParseException;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Function;
+
+/** The folder with a cluster's root secrets. It stays with the operator: no node needs it. */
+public record Secrets(Path folder) {
+    /** The cluster key is written last, so its presence means that the rest is whole. */
+    public boolean exist() {
+        return Files.exists(clusterKeyFile());
+    }
+
+    public void generate() throws IOException {
+        Authority.Pem authority = Authority.generate();
+        SafeFiles.writeSecret(folder.resolve("authority.key"), authority.key());
+        SafeFiles.writePublic(folder.resolve("authority.pem"), authority.certificate());
+        replaceTokenKey();
+        byte[] secret = SigningKey.generate(new SecureRandom()).secret();
+        SafeFiles.writeSecret(clusterKeyFile(), Base64.getEncoder().encodeToString(secret) + "\n");
+    }
+
+    public void replaceTokenKey() throws IOException {
+        SafeFiles.writeSecret(tokenKeyFile(), new Minter(SigningKey.generate(new SecureRandom())).privateJwk() + "\n");
+    }
+
+    public SigningKey clusterKey() throws IOException {
+        return new SigningKey(
+                Base64.getDecoder().decode(Files.readString(clusterKeyFile()).strip()));
+    }
+
+    /** A private JSON Web Key, with which the application's backend can mint tokens. */
+    public Path tokenKeyFile() {
+        return folder.resolve("token.jwk");
+    }
+
+    public Minter minter() throws IOException {
+        try {
+            return new Minter(new SigningKey(
+                    OctetKeyPair.parse(Files.readString(tokenKeyFile())).getDecodedD()));
+        } catch (ParseException e) {
+            throw new IllegalArgumentException(tokenKeyFile() + " is not a private Ed25519 JSON Web Key", e);
+        }
+    }
+
+    public String authorityCertificate() throws IOException {
+        return Files.readString(folder.resolve("authority.pem"));
+    }
+
+    /** Gives each node its identity, and a TLS certificate if it has none or {@code renewTls} is set. */
+    public void issue(List<NodeConfig> nodes, Function<String, NodeKeys> keysOf, boolean renewTls) throws IOException {
+        SigningKey clusterKey = clusterKey();
+        Authority authority = new Authority(
+                new Authority.Pem(authorityCertificate(), Files.readString(folder.resolve("authority.key"))));
+        for (NodeConfig node : nodes) {
+            NodeKeys keys = keysOf.apply(node.name());
+            keys.write(Provision.of(clusterKey, node.node()));
+            if (renewTls || !Files.exists(keys.certificateFile())) {
+                keys.write(authority.issue(node.name(), node.advertisedIp(), node.hostNames()));
+            }
+        }
+    }
+
+    private Path clusterKeyFile() {
+        return folder.resolve("cluster.key");
+    }
+}

@@ -1,0 +1,71 @@
+package com.stagecast.relay.server.local;
+
+import com.stagecast.relay.server.node.NodeMain;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * How to start another process from this one's Java and classes.
+ *
+ * @param prefix a command that runs the rest, such as {@code taskset -c 3}
+ */
+public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
+    private static final List<String> ALWAYS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData");
+
+    /** For a node under real load. The launcher gives {@code stagecast node} the same collector. */
+    public static final Jvm LOADED = new Jvm(List.of(), List.of("-XX:+UseZGC", "-Xmx1g"), NodeMain.class);
+
+    /** For many nodes on a small machine: quick to start and lean, and enough for a few hundred listeners each. */
+    public static final Jvm LIGHT = new Jvm(
+            List.of(),
+            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-Xmn8m", "-Xmx256m", "-Xss512k"),
+            NodeMain.class);
+
+    public Jvm running(Class<?> otherMain) {
+        return new Jvm(prefix, options, otherMain);
+    }
+
+    public Jvm under(List<String> command) {
+        return new Jvm(Stream.concat(prefix.stream(), command.stream()).toList(), options, main);
+    }
+
+    public Jvm with(String... more) {
+        return new Jvm(prefix, Stream.concat(options.stream(), Stream.of(more)).toList(), main);
+    }
+
+    /** A process that ends if this one dies, provided that its main class calls {@link NodeMain#exitWithOwner}. */
+    public Jvm owned() {
+        return with("-D" + NodeMain.OWNER + "=" + ProcessHandle.current().pid());
+    }
+
+    public List<String> command(String... arguments) {
+        List<String> command = new ArrayList<>(prefix);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ALWAYS);
+        command.addAll(options);
+        command.add(main.getName());
+        command.addAll(List.of(arguments));
+        return command;
+    }
+
+    /** The class path goes by the environment, since it would push the arguments out of sight in {@code ps}. */
+    public ProcessBuilder builder(String... arguments) {
+        ProcessBuilder builder = new ProcessBuilder(command(arguments));
+        builder.environment()
+                .put(
+                        "CLASSPATH",
+                        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                                .collect(Collectors.joining(File.pathSeparator)));
+        return builder;
+    }
+}

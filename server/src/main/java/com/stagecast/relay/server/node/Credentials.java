@@ -1,0 +1,94 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.core.token.Tokens;
+import com.stagecast.relay.host.http.TlsFiles;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.server.keys.NodeKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's token keys and TLS certificate, which follow their files. A file that is unusable changes nothing. */
+final class Credentials implements Tokens, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+    private static final int CHECK_EVERY_S = 2;
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("credentials").daemon().factory());
+    private final Path jwks;
+    private final NodeKeys keys;
+    private final Counters counters;
+    private volatile Tokens tokens;
+    private @Nullable TlsFiles tls;
+    private List<String> loaded;
+
+    Credentials(Path jwks, NodeKeys keys, Counters counters) throws IOException {
+        this.jwks = jwks;
+        this.keys = keys;
+        this.counters = counters;
+        loaded = readFiles();
+        tokens = verifier(jwks);
+        var _ = timer.scheduleWithFixedDelay(this::follow, CHECK_EVERY_S, CHECK_EVERY_S, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public Claims verify(String token, long wallMs) throws BadTokenException {
+        return tokens.verify(token, wallMs);
+    }
+
+    /** Loaded on first use, since many nodes serve no HTTPS. */
+    synchronized TlsFiles tls() throws IOException {
+        if (tls == null) {
+            tls = keys.tls();
+        }
+        return tls;
+    }
+
+    synchronized void follow() {
+        try {
+            List<String> current = readFiles();
+            if (!current.equals(loaded)) {
+                tokens = verifier(jwks);
+                if (tls != null) {
+                    tls.reload();
+                }
+                loaded = current;
+                counters.get("credential_reloads_total").increment();
+                LOG.info("reloaded the token keys and the TLS certificate");
+            }
+            counters.get("credentials_unusable").set(0);
+        } catch (IOException | IllegalArgumentException e) {
+            if (counters.get("credentials_unusable").value() == 0) {
+                LOG.warn("keeping the credentials that are in use: {}", e.toString());
+            }
+            counters.get("credentials_unusable").set(1);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private List<String> readFiles() throws IOException {
+        return List.of(
+                Files.readString(jwks), Files.readString(keys.certificateFile()), Files.readString(keys.tlsKeyFile()));
+    }
+
+    private static Tokens verifier(Path jwks) throws IOException {
+        try {
+            return new JwksTokens(Files.readString(jwks));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(jwks + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.protocol.env.Counters;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+
+/** What a node tells its monitoring: whether to restart it, whether it can serve, and its numbers. */
+final class Health {
+    private final Counters process = new Counters();
+    private final Map<String, Counters> counters = new ConcurrentSkipListMap<>(Map.of("process", process));
+    private final Map<String, BooleanSupplier> liveness = new ConcurrentSkipListMap<>();
+    private final Map<String, BooleanSupplier> readiness = new ConcurrentSkipListMap<>();
+
+    /** Counters for a thread that is not a role's. */
+    Counters counters(String name) {
+        return counters.computeIfAbsent(name, unused -> new Counters());
+    }
+
+    Map<String, Counters> counters() {
+        return Map.copyOf(counters);
+    }
+
+    void watch(String role, MachineLoop loop) {
+        counters.put(role, loop.counters());
+        liveness.put(role + " is stuck", loop::isAlive);
+        readyWhen(role + " is stuck", loop::isAlive);
+    }
+
+    /** The check must be safe on any thread. */
+    void readyWhen(String otherwise, BooleanSupplier check) {
+        readiness.put(otherwise, check);
+    }
+
+    List<String> whyNotReady() {
+        return failing(readiness);
+    }
+
+    Routes routes(Node node) {
+        return new Routes()
+                .add("GET", "/livez", request -> verdict(failing(liveness)).now())
+                .add("GET", "/readyz", request -> verdict(whyNotReady()).now())
+                .add("GET", "/metrics", request -> {
+                    measureProcess();
+                    return Metrics.render(node.name(), node.cell(), counters).now();
+                });
+    }
+
+    private void measureProcess() {
+        Runtime runtime = Runtime.getRuntime();
+        Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        process.get("ready").set(whyNotReady().isEmpty() ? 1 : 0);
+        process.get("cpu_ms_total").set(cpu.toMillis());
+        process.get("uptime_ms").set(ManagementFactory.getRuntimeMXBean().getUptime());
+        process.get("threads").set(ManagementFactory.getThreadMXBean().getThreadCount());
+        process.get("heap_used_bytes").set(runtime.totalMemory() - runtime.freeMemory());
+        process.get("heap_max_bytes").set(runtime.maxMemory());
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            process.get("gc_total:" + collector.getName()).set(collector.getCollectionCount());
+            process.get("gc_ms_total:" + collector.getName()).set(collector.getCollectionTime());
+        }
+    }
+
+    private static List<String> failing(Map<String, BooleanSupplier> checks) {
+        return checks.entrySet().stream()
+                .filter(check -> !check.getValue().getAsBoolean())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Response verdict(List<String> problems) {
+        return problems.isEmpty() ? Response.text(200, "ok\n") : Response.text(503, String.join("\n", problems) + "\n");
+    }
+}

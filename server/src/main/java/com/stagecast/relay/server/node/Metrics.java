@@ -1,0 +1,66 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.protocol.env.Counters;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.PrometheusNaming;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Turns counters into Prometheus's text format. A counter's own label is {@code reason} for drops, else {@code kind}. */
+final class Metrics {
+    private static final String TOTAL = "_total";
+
+    private Metrics() {}
+
+    static Response render(String node, String cell, Map<String, Counters> byRole) {
+        Map<String, Map<Labels, Long>> families = new TreeMap<>();
+        byRole.forEach((role, counters) -> counters.snapshot().forEach((key, value) -> {
+            String[] parts = key.split(":", 2);
+            Labels labels = Labels.of("node", node, "cell", cell, "role", role);
+            if (parts.length == 2) {
+                labels = labels.add(parts[0].equals("dropped_total") ? "reason" : "kind", parts[1]);
+            }
+            families.computeIfAbsent(parts[0], name -> new HashMap<>()).put(labels, value);
+        }));
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+        try {
+            writer.write(
+                    text,
+                    new MetricSnapshots(families.entrySet().stream()
+                            .map(family -> snapshot(family.getKey(), family.getValue()))
+                            .toList()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Response.of(200, writer.getContentType(), text.toByteArray());
+    }
+
+    private static MetricSnapshot snapshot(String counter, Map<Labels, Long> values) {
+        String name = PrometheusNaming.sanitizeMetricName("stagecast_" + counter.replaceFirst(TOTAL + "$", ""));
+        if (counter.endsWith(TOTAL)) {
+            CounterSnapshot.Builder family = CounterSnapshot.builder().name(name);
+            values.forEach((labels, value) -> family.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.doubleValue())
+                    .build()));
+            return family.build();
+        }
+        GaugeSnapshot.Builder family = GaugeSnapshot.builder().name(name);
+        values.forEach((labels, value) -> family.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build()));
+        return family.build();
+    }
+}

@@ -1,0 +1,137 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.http.HttpServer;
+import com.stagecast.relay.host.send.Sending;
+import com.stagecast.relay.media.bridge.Bridge;
+import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.NodeConfig.Service;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node at work: a thread for each of its roles, and the services around them. */
+public final class RunningNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final Health health = new Health();
+    private final ClusterDir dir;
+    private final ClusterFile cluster;
+    private final NodeConfig config;
+    private final Provision provision;
+    private final Credentials credentials;
+    private final Hooks hooks;
+
+    private RunningNode(ClusterDir dir, String name, Hooks hooks) throws IOException {
+        this.dir = dir;
+        this.hooks = hooks;
+        cluster = dir.read();
+        config = cluster.node(name);
+        provision = dir.keys(name).read(config.node());
+        credentials = new Credentials(dir.jwksFile(), dir.keys(name), health.counters("keys"));
+        parts.push(credentials);
+    }
+
+    /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
+    public static RunningNode start(ClusterDir dir, String name, Hooks hooks) throws IOException {
+        RunningNode node = new RunningNode(dir, name, hooks);
+        try {
+            node.startRoles();
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    /** Empty when the node is ready. */
+    public List<String> whyNotReady() {
+        return health.whyNotReady();
+    }
+
+    /** By the role's name in lower case, beside those of the node's other threads. */
+    public Map<String, Counters> counters() {
+        return health.counters();
+    }
+
+    /** Completes if the node cannot go on, as when its disk fails. */
+    public CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!parts.isEmpty()) {
+            try {
+                parts.pop().close();
+            } catch (Exception e) {
+                LOG.warn("a part of {} did not stop cleanly", config.name(), e);
+            }
+        }
+    }
+
+    private void startRoles() throws IOException {
+        // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
+        for (Role role : config.node().roles().stream().sorted().toList()) {
+            MachineLoop loop = keep(MachineLoop.bind(label(role), config.bindOf(role), Sending.UDP));
+            switch (role) {
+                case BROKER -> run(role, loop, Broker::new);
+                case BRIDGE -> run(role, loop, Bridge::new);
+                default -> throw new IllegalStateException(dir + " " + role);
+            }
+            health.watch(label(role), loop);
+            Counter catalogVersion = loop.counters().get("catalog_version");
+            health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
+        }
+        keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    private <M extends Machine> Started<M> run(Role role, MachineLoop loop, Function<NodeContext, M> constructor) {
+        AtomicReference<Started<M>> started = new AtomicReference<>();
+        loop.start(env -> {
+            NodeContext context = new NodeContext(
+                    hooks.env(role, env),
+                    config.node(),
+                    provision.identity(),
+                    provision.cellKey(),
+                    provision.coreKey(),
+                    cluster.seeds(),
+                    credentials);
+            M machine = constructor.apply(context);
+            started.set(new Started<>(context, machine));
+            return hooks.machine(role, machine);
+        });
+        return Objects.requireNonNull(started.get());
+    }
+
+    private record Started<M>(NodeContext context, M machine) {}
+
+    private <T extends AutoCloseable> T keep(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    private static String label(Role role) {
+        return role.name().toLowerCase(Locale.ROOT);
+    }
+}
