@@ -1,10 +1,10 @@
 package com.stagecast.relay.cli;
 
-import com.stagecast.relay.cli.cluster.UpCommand;
 import com.stagecast.relay.cli.cluster.DownCommand;
-import com.stagecast.relay.cli.cluster.TokenCommand;
-import com.stagecast.relay.cli.cluster.NodeCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
+import com.stagecast.relay.cli.cluster.NodeCommand;
+import com.stagecast.relay.cli.cluster.TokenCommand;
+import com.stagecast.relay.cli.cluster.UpCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

@@ -24,7 +24,10 @@ public final class DownCommand implements Callable<Integer> {
         }
         spec.commandLine()
                 .getOut()
-                .println(stopped == 0 ? "No node of " + cluster.dir().path() + " is running." : "Stopped " + stopped + " nodes.");
+                .println(
+                        stopped == 0
+                                ? "No node of " + cluster.dir().path() + " is running."
+                                : "Stopped " + stopped + " nodes.");
         return 0;
     }
 }

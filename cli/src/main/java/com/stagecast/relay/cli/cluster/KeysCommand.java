@@ -13,21 +13,26 @@ public final class KeysCommand {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Command(name = "issue", description = "Give every node in cluster.toml its keys, after you have written or edited it.")
+    @Command(
+            name = "issue",
+            description = "Give every node in cluster.toml its keys, after you have written or edited it.")
     void issue(
             @Mixin DirOption cluster,
-            @Option(names = "--renew-tls", description = "Also replace every TLS key and certificate.") boolean renewTls)
+            @Option(names = "--renew-tls", description = "Also replace every TLS key and certificate.")
+                    boolean renewTls)
             throws IOException {
         ClusterDir dir = cluster.dir();
         dir.issueKeys(renewTls);
-        say("Issued keys for " + dir.read().nodes().size() + " nodes, in " + dir.path().resolve("keys") + ".");
+        say("Issued keys for " + dir.read().nodes().size() + " nodes, in "
+                + dir.path().resolve("keys") + ".");
     }
 
     @Command(name = "rotate-token", description = "Mint with a new token key. The old ones stay trusted.")
     void rotateToken(@Mixin DirOption cluster) throws IOException {
         ClusterDir dir = cluster.dir();
         dir.rotateTokenKey();
-        say("Copy " + dir.jwksFile() + " to every host, and then give your backend " + dir.secrets().tokenKeyFile() + ".");
+        say("Copy " + dir.jwksFile() + " to every host, and then give your backend "
+                + dir.secrets().tokenKeyFile() + ".");
     }
 
     @Command(name = "retire-tokens", description = "Stop trusting every token key but the newest.")

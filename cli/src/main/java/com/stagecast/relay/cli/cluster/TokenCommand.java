@@ -24,7 +24,10 @@ public final class TokenCommand implements Callable<Integer> {
     @Option(names = "--room", description = "The room that it is for. An admin token without one is for all.")
     private String room = "";
 
-    @Option(names = {"--sub", "--participant"}, paramLabel = "NAME", description = "Who it is for.")
+    @Option(
+            names = {"--sub", "--participant"},
+            paramLabel = "NAME",
+            description = "Who it is for.")
     private String participant = "";
 
     @Option(names = "--ttl-s", paramLabel = "SECONDS", description = "How long it lasts (default: ${DEFAULT-VALUE}).")

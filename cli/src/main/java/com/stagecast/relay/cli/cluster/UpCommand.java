@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 public final class UpCommand implements Callable<Integer> {
     private static final int USUAL_PORT = 7400;
     private static final int MAX_NODES = 100;
-    private static final Duration READY_WITHIN = Duration.ofSeconds(120);
+    private static final Duration READY_WITHIN = Duration.ofMinutes(2);
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -79,7 +79,9 @@ public final class UpCommand implements Callable<Integer> {
     private void startMissingNodes(ClusterDir dir) throws IOException {
         LocalCluster nodes = LocalCluster.adopt(dir);
         List<String> running = nodes.running();
-        List<String> missing = dir.read().names().stream().filter(name -> !running.contains(name)).toList();
+        List<String> missing = dir.read().names().stream()
+                .filter(name -> !running.contains(name))
+                .toList();
         if (!missing.isEmpty()) {
             spec.commandLine().getErr().println("Starting " + String.join(", ", missing) + "...");
         }
@@ -99,7 +101,8 @@ public final class UpCommand implements Callable<Integer> {
     private void printHowToUse(ClusterDir dir) throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         ClusterFile file = dir.read();
-        out.printf("""
+        out.printf(
+                """
                 The cluster is up: %d nodes, with their files and logs in %s
 
                   relay URL  %s

@@ -22,7 +22,7 @@ final class Health {
 
     /** Counters for a thread that is not a role's. */
     Counters counters(String name) {
-        return counters.computeIfAbsent(name, unused -> new Counters());
+        return counters.computeIfAbsent(name, _ -> new Counters());
     }
 
     Map<String, Counters> counters() {

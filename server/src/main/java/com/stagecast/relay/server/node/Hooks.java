@@ -4,6 +4,7 @@ import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Impairment;
 
 /**
  * Lets another main class stand between a node's roles and the world, as a drill does to inject faults. Each method is
@@ -18,6 +19,10 @@ public interface Hooks {
 
     default Machine machine(Role role, Machine real) {
         return real;
+    }
+
+    default Impairment impairment(Role role) {
+        return Impairment.NONE;
     }
 
     default ReplicatedLog.Opener log(Role role, ReplicatedLog.Opener real) {

@@ -1,7 +1,11 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.send.Sending;
@@ -11,11 +15,13 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.RaftMember;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.NodeConfig.Service;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -25,12 +31,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.logging.Level;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node at work: a thread for each of its roles, and the services around them. */
 public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+
+    /** Ratis reports what matters of gRPC's troubles. A logger keeps its level only while it is referred to. */
+    private static final java.util.logging.Logger GRPC_LOG =
+            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -54,6 +65,7 @@ public final class RunningNode implements AutoCloseable {
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
     public static RunningNode start(ClusterDir dir, String name, Hooks hooks) throws IOException {
+        GRPC_LOG.setLevel(Level.SEVERE);
         RunningNode node = new RunningNode(dir, name, hooks);
         try {
             node.startRoles();
@@ -97,7 +109,9 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER -> run(role, loop, Broker::new);
                 case BRIDGE -> run(role, loop, Bridge::new);
-                default -> throw new IllegalStateException(dir + " " + role);
+                case REGISTRY -> run(role, loop, context -> new Registry(context, log(role, context)));
+                case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
+                case VOICE -> run(role, loop, context -> new Mesh(context, role));
             }
             health.watch(label(role), loop);
             Counter catalogVersion = loop.counters().get("catalog_version");
@@ -122,6 +136,14 @@ public final class RunningNode implements AutoCloseable {
             return hooks.machine(role, machine);
         });
         return Objects.requireNonNull(started.get());
+    }
+
+    private ReplicatedLog.Opener log(Role role, NodeContext context) {
+        Path folder = dir.data(config.name()).resolve(label(role));
+        RaftMember member = keep(new RaftMember(context, role, config.bind(), folder, hooks.impairment(role)));
+        health.readyWhen(label(role) + " has no leader, or is catching up", member::isReady);
+        var _ = member.failure().thenAccept(failure::complete);
+        return hooks.log(role, member);
     }
 
     private record Started<M>(NodeContext context, M machine) {}
