@@ -81,6 +81,10 @@ public final class Registry implements Machine, Operations {
         return log.isLeader();
     }
 
+    public Outbox outbox() {
+        return new Outbox(state, log, reads, proposer);
+    }
+
     /** Call it on the machine's thread. */
     @Override
     public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {

@@ -1,0 +1,184 @@
+package com.stagecast.relay.api;
+
+import com.stagecast.relay.api.wire.Endpoint;
+import com.stagecast.relay.api.wire.Endpoints;
+import com.stagecast.relay.api.wire.ErrorBody;
+import com.stagecast.relay.api.wire.Json;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.RequestChecks;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the API from Java, on any thread. It stays with the member that last answered, and sends a request to the next
+ * as well when that one fails or is slow. The request id makes this safe, and the first final answer wins.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // every outcome ends in a call's own future
+public final class ApiClient implements Operations, AutoCloseable {
+    /** Longer than a hand-off, and short enough to pass a paused member while a new leader is being elected. */
+    private static final Duration TRY_NEXT_AFTER = Duration.ofMillis(700);
+
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(8);
+
+    private final List<URI> members;
+    private final Supplier<String> token;
+    private final HttpClient http;
+    private volatile int preferred;
+
+    /**
+     * Connects on first use.
+     *
+     * @param members the base URL of each member, or of a load balancer before them
+     * @param trustedPem the certificates to trust in place of the JDK's
+     */
+    public ApiClient(List<URI> members, Supplier<String> token, @Nullable Path trustedPem) throws IOException {
+        if (members.isEmpty()) {
+            throw new IllegalArgumentException("the API needs at least one URL");
+        }
+        this.members = List.copyOf(members);
+        this.token = token;
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        http = (trustedPem == null ? builder : builder.sslContext(trusting(trustedPem))).build();
+    }
+
+    /** Makes a call under a fresh request id, and waits for its answer. */
+    public <A> Answer<A> call(Request<A> request) {
+        CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
+        call("", request, answer::complete);
+        return answer.join();
+    }
+
+    @Override
+    public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+        Call<A> call = new Call<>(requestId.isEmpty() ? UUID.randomUUID().toString() : requestId, request);
+        try {
+            RequestChecks.checked(requestId, request); // an empty name or a dot would change the path's meaning
+            call.attempt(preferred);
+        } catch (RefusedException e) {
+            call.answer.complete(e.toAnswer());
+        }
+        call.answer
+                .orTimeout(GIVE_UP_AFTER.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> call.lastFailure)
+                .thenAcceptAsync(done);
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private final class Call<A> {
+        final String requestId;
+        final Request<A> request;
+        final Endpoint endpoint;
+        final CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
+        volatile Answer<A> lastFailure = new Answer.Failed<>(Problem.UNAVAILABLE, "no member of the registry answered");
+
+        Call(String requestId, Request<A> request) {
+            this.requestId = requestId;
+            this.request = request;
+            this.endpoint = Endpoints.of(request);
+        }
+
+        void attempt(int member) {
+            if (answer.isDone()) {
+                return;
+            }
+            CompletableFuture<Boolean> moveOn = new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, TRY_NEXT_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+            moveOn.thenRun(() -> attempt((member + 1) % members.size()));
+            http.sendAsync(encode(members.get(member)), HttpResponse.BodyHandlers.ofByteArray())
+                    .thenApply(this::decode)
+                    .exceptionally(failure -> unavailable(members.get(member) + ": " + describe(failure)))
+                    .thenAccept(result -> {
+                        if (result instanceof Answer.Failed<A> failed
+                                && failed.problem().isRetryable()) {
+                            lastFailure = result;
+                            moveOn.completeOnTimeout(true, PAUSE_AFTER_FAILURE.toMillis(), TimeUnit.MILLISECONDS);
+                        } else if (answer.complete(result)) {
+                            preferred = member;
+                            moveOn.cancel(false);
+                        }
+                    });
+        }
+
+        private HttpRequest encode(URI member) {
+            Endpoint.Encoded encoded = endpoint.encode(request);
+            return HttpRequest.newBuilder(member.resolve(encoded.target()))
+                    .timeout(GIVE_UP_AFTER)
+                    .header("Authorization", "Bearer " + token.get())
+                    .header("Content-Type", Json.MEDIA_TYPE)
+                    .header(Endpoints.REQUEST_ID_HEADER, requestId)
+                    .method(endpoint.method(), HttpRequest.BodyPublishers.ofByteArray(encoded.body()))
+                    .build();
+        }
+
+        @SuppressWarnings("unchecked") // Endpoint.of ties a request to its answer's class
+        private Answer<A> decode(HttpResponse<byte[]> response) {
+            try {
+                if (response.statusCode() == endpoint.successStatus()) {
+                    return new Answer.Ok<>((A) Json.MAPPER.readValue(response.body(), endpoint.answer()));
+                }
+                ErrorBody error = Json.MAPPER.readValue(response.body(), ErrorBody.class);
+                return new Answer.Failed<>(error.error(), error.message());
+            } catch (IOException e) {
+                return unavailable(response.uri() + " answered " + response.statusCode() + ", but not as the API does");
+            }
+        }
+
+        private Answer<A> unavailable(String message) {
+            return new Answer.Failed<>(Problem.UNAVAILABLE, message);
+        }
+    }
+
+    private static String describe(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return cause.getMessage() == null ? "cannot connect" : cause.getMessage();
+    }
+
+    private static SSLContext trusting(Path pem) throws IOException {
+        try (InputStream in = Files.newInputStream(pem)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                store.setCertificateEntry("trusted-" + store.size(), certificate);
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IOException(pem + " does not hold PEM certificates", e);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package com.stagecast.relay.api;
+
+import com.stagecast.relay.api.wire.Endpoint;
+import com.stagecast.relay.api.wire.Endpoints;
+import com.stagecast.relay.api.wire.ErrorBody;
+import com.stagecast.relay.api.wire.Json;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Tokens;
+import com.stagecast.relay.host.http.Request;
+import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.host.http.Routes;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns HTTP requests into the registry's operations, for callers with an admin's token. */
+final class ApiRoutes {
+    private final Operations operations;
+    private final Tokens tokens;
+    private final LongSupplier wallMs;
+    private final Executor encoder;
+
+    /** Answers are turned into JSON on {@code encoder}, so that a long page does not hold up the registry. */
+    ApiRoutes(Operations operations, Tokens tokens, LongSupplier wallMs, Executor encoder) {
+        this.operations = operations;
+        this.tokens = tokens;
+        this.wallMs = wallMs;
+        this.encoder = encoder;
+    }
+
+    Routes routes() {
+        Routes routes =
+                new Routes().errors((status, message) -> json(status, new ErrorBody(problemOf(status), message)));
+        Endpoints.ALL.forEach(
+                endpoint -> routes.add(endpoint.method(), endpoint.path(), http -> serve(endpoint, http)));
+        return routes;
+    }
+
+    private CompletionStage<Response> serve(Endpoint endpoint, Request http) {
+        try {
+            authorize(http.bearer());
+            String requestId = Objects.requireNonNullElse(http.header(Endpoints.REQUEST_ID_HEADER), "");
+            CompletableFuture<Answer<?>> answer = new CompletableFuture<>();
+            operations.call(requestId, endpoint.decode(http.params(), http.query(), http.body()), answer::complete);
+            return answer.thenApplyAsync(each -> respond(endpoint, each), encoder);
+        } catch (RefusedException e) {
+            return respond(endpoint, e.toAnswer()).now();
+        }
+    }
+
+    private void authorize(@Nullable String token) {
+        if (token == null) {
+            throw new RefusedException(Problem.UNAUTHENTICATED, "send an admin's token as Authorization: Bearer");
+        }
+        try {
+            Claims claims = tokens.verify(token, wallMs.getAsLong());
+            if (claims.isExpired(wallMs.getAsLong())) {
+                throw new RefusedException(Problem.UNAUTHENTICATED, "the token has expired");
+            }
+            // A backend that names a room means to limit the token, and must not get the whole cluster for it.
+            if (claims.access() != Claims.Access.ADMIN || !claims.room().isEmpty()) {
+                throw new RefusedException(Problem.FORBIDDEN, "the API needs a token with the role admin and no room");
+            }
+        } catch (Tokens.BadTokenException e) {
+            throw new RefusedException(Problem.UNAUTHENTICATED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Response respond(Endpoint endpoint, Answer<?> answer) {
+        return switch (answer) {
+            case Answer.Ok<?> ok -> json(endpoint.successStatus(), ok.value());
+            case Answer.Failed<?> failed -> {
+                ErrorBody body = new ErrorBody(failed.problem(), failed.message());
+                Response response = json(body.status(), body);
+                if (failed.problem() == Problem.UNAUTHENTICATED) {
+                    yield response.withHeader("WWW-Authenticate", "Bearer");
+                }
+                yield body.retryable() ? response.withHeader("Retry-After", "1") : response;
+            }
+        };
+    }
+
+    private static Problem problemOf(int status) {
+        return switch (status) {
+            case 404 -> Problem.NOT_FOUND;
+            case 500 -> Problem.UNAVAILABLE;
+            default -> Problem.INVALID;
+        };
+    }
+
+    private static Response json(int status, Object value) {
+        return Response.of(status, Json.MEDIA_TYPE, Json.write(value)).withHeader("Cache-Control", "no-store");
+    }
+}

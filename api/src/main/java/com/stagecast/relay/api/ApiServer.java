@@ -1,0 +1,56 @@
+package com.stagecast.relay.api;
+
+import com.stagecast.relay.api.webhook.WebhookSender;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.host.http.HttpServer;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.host.http.TlsFiles;
+import com.stagecast.relay.protocol.env.Env;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a member of the registry serves over HTTP, and the webhooks that it sends while it leads. */
+public final class ApiServer implements AutoCloseable {
+    private final HttpServer http;
+    private final WebhookSender webhooks;
+
+    private ApiServer(HttpServer http, WebhookSender webhooks) {
+        this.http = http;
+        this.webhooks = webhooks;
+    }
+
+    /** May be called on any thread. The context is the registry's own. */
+    public static ApiServer start(
+            NodeContext context, Registry registry, InetSocketAddress local, @Nullable TlsFiles tls)
+            throws IOException {
+        Env env = context.env();
+        Operations onItsThread = new Operations() {
+            @Override
+            public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+                env.post(() -> registry.call(requestId, request, done));
+            }
+        };
+        Routes routes = new ApiRoutes(
+                        onItsThread, context.tokens(), System::currentTimeMillis, ForkJoinPool.commonPool())
+                .routes();
+        HttpServer http = HttpServer.start(local, tls, routes, env.counters());
+        return new ApiServer(http, WebhookSender.start(env, registry.outbox()));
+    }
+
+    public InetSocketAddress address() {
+        return http.address();
+    }
+
+    @Override
+    public void close() {
+        webhooks.close();
+        http.close();
+    }
+}

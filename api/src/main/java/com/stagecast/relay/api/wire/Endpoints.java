@@ -1,0 +1,73 @@
+package com.stagecast.relay.api.wire;
+
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Cell;
+import java.util.List;
+import java.util.Map;
+
+/** The whole API. The server and the client both work from this list, and a test holds the OpenAPI file to it. */
+public final class Endpoints {
+    /** Carries a write's request id. */
+    public static final String REQUEST_ID_HEADER = "Idempotency-Key";
+
+    private static final Map<String, Object> PAGE = Map.of("after", "", "limit", 100);
+    private static final Map<String, Object> ANY_GRANT = Map.of("expected_grant", Write.ANY_GRANT);
+
+    public static final List<Endpoint> ALL = List.of(
+            Endpoint.of("POST /v1/rooms", Write.CreateRoom.class, RoomInfo.class)
+                    .withDefaults(Map.of("cells", List.of(), "handoff", "barrier", "region", "")),
+            Endpoint.of("GET /v1/rooms", Read.ListRooms.class, Read.RoomPage.class)
+                    .withDefaults(PAGE),
+            Endpoint.of("GET /v1/rooms/{room}", Read.GetRoom.class, RoomInfo.class),
+            Endpoint.of("DELETE /v1/rooms/{room}", Write.EndRoom.class, RoomInfo.class),
+            Endpoint.of("PUT /v1/rooms/{room}/cells", Write.AssignCells.class, RoomInfo.class),
+            Endpoint.of("PUT /v1/rooms/{room}/floor", Write.GrantFloor.class, RoomInfo.class)
+                    .withDefaults(ANY_GRANT),
+            Endpoint.of("DELETE /v1/rooms/{room}/floor", Write.RevokeFloor.class, RoomInfo.class)
+                    .withDefaults(ANY_GRANT),
+            Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),
+            Endpoint.of("GET /v1/rooms/{room}/listeners", Read.ListListeners.class, Read.ListenerPage.class)
+                    .withDefaults(PAGE),
+            Endpoint.of(
+                    "GET /v1/rooms/{room}/listeners/{participant}", Read.GetAssignment.class, Read.Assignment.class),
+            Endpoint.of(
+                    "DELETE /v1/rooms/{room}/participants/{participant}",
+                    Write.RemoveParticipant.class,
+                    RoomInfo.class),
+            Endpoint.of("GET /v1/rooms/{room}/presence", Read.ListPresence.class, Read.PresencePage.class)
+                    .withDefaults(Map.of("cursor", "")),
+            Endpoint.of("GET /v1/events", Read.ListEvents.class, Read.EventPage.class)
+                    .withDefaults(Map.of("room", "", "after", 0, "limit", 100)),
+            Endpoint.of("GET /v1/webhooks", Read.ListWebhooks.class, Read.Webhooks.class),
+            Endpoint.of("PUT /v1/webhooks/{name}", Write.PutWebhook.class, Write.Change.class),
+            Endpoint.of("DELETE /v1/webhooks/{name}", Write.RemoveWebhook.class, Write.Change.class),
+            Endpoint.of("GET /v1/cluster", Read.GetCluster.class, ClusterInfo.class),
+            Endpoint.of("PUT /v1/cells/{cell}", Write.PutCell.class, Write.Change.class)
+                    .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),
+            Endpoint.of("DELETE /v1/cells/{cell}", Write.RemoveCell.class, Write.Change.class),
+            Endpoint.of("PUT /v1/cells/{name}/drain", Write.Drain.class, Write.Change.class)
+                    .withFixed("target", "cell"),
+            Endpoint.of("DELETE /v1/cells/{name}/drain", Write.CancelDrain.class, Write.Change.class)
+                    .withFixed("target", "cell"),
+            Endpoint.of("PUT /v1/nodes/{name}", Write.PutNode.class, Write.Change.class)
+                    .withDefaults(Map.of("cell", "", "lane", "a", "spare", false, "region", "", "seats", 0))
+                    .withFixed("drain_by_ms", 0),
+            Endpoint.of("DELETE /v1/nodes/{node}", Write.RemoveNode.class, Write.Change.class),
+            Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)
+                    .withFixed("target", "node"),
+            Endpoint.of("DELETE /v1/nodes/{name}/drain", Write.CancelDrain.class, Write.Change.class)
+                    .withFixed("target", "node"));
+
+    private Endpoints() {}
+
+    public static Endpoint of(Request<?> request) {
+        return ALL.stream()
+                .filter(endpoint -> endpoint.serves(request))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,38 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import java.util.List;
+
+/** The events that webhooks have yet to take. It is for the registry's thread, and waits for no commit. */
+public final class Outbox {
+    private static final int MAX_EVENTS_PER_POST = 100;
+
+    private final RegistryState state;
+    private final ReplicatedLog log;
+    private final Reads reads;
+    private final Proposer proposer;
+
+    Outbox(RegistryState state, ReplicatedLog log, Reads reads, Proposer proposer) {
+        this.state = state;
+        this.log = log;
+        this.reads = reads;
+        this.proposer = proposer;
+    }
+
+    /** Those that this member sends to: all while it leads, and otherwise none. */
+    public List<Read.Webhook> webhooks() {
+        return log.isLeader() ? reads.webhooks().webhooks() : List.of();
+    }
+
+    public Read.EventPage eventsAfter(long id) {
+        return state.events().after("", id, MAX_EVENTS_PER_POST);
+    }
+
+    /** If this is lost with the leader, the next one sends the events again. */
+    public void onDelivered(String webhook, long lastEvent) {
+        proposer.propose(new Command.Delivered(webhook, lastEvent));
+    }
+}
