@@ -4,7 +4,6 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSVerifier;
-import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
@@ -14,6 +13,14 @@ import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.bouncycastle.crypto.Signer;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.ec.CustomNamedCurves;
+import org.bouncycastle.crypto.params.ECDomainParameters;
+import org.bouncycastle.crypto.params.ECPublicKeyParameters;
+import org.bouncycastle.crypto.signers.DSADigestSigner;
+import org.bouncycastle.crypto.signers.ECDSASigner;
+import org.bouncycastle.crypto.signers.PlainDSAEncoding;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +34,8 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
         }
         return switch (jwk) {
             case OctetKeyPair key when Curve.Ed25519.equals(key.getCurve()) -> ed25519(key);
-            case ECKey key
-            when Curve.P_256.equals(key.getCurve()) -> of(key, JWSAlgorithm.ES256, new ECDSAVerifier(key));
-            case RSAKey key when key.size() >= MIN_RSA_BITS -> of(key, JWSAlgorithm.RS256, new RSASSAVerifier(key));
+            case ECKey key when Curve.P_256.equals(key.getCurve()) -> p256(key);
+            case RSAKey key when key.size() >= MIN_RSA_BITS -> rsa(key);
             default ->
                 throw new JOSEException("it is not Ed25519, P-256, or RSA of at least " + MIN_RSA_BITS + " bits");
         };
@@ -40,13 +46,30 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
                 && (id == null || header.getKeyID() == null || id.equals(header.getKeyID()));
     }
 
-    private static IssuerKey of(JWK key, JWSAlgorithm algorithm, JWSVerifier verifier) {
-        return new IssuerKey(key.getKeyID(), Set.of(algorithm), token -> {
+    private static IssuerKey rsa(RSAKey key) throws JOSEException {
+        JWSVerifier verifier = new RSASSAVerifier(key);
+        return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.RS256), token -> {
             try {
                 return token.verify(verifier);
             } catch (JOSEException e) {
                 return false;
             }
+        });
+    }
+
+    /** The JDK's verifier, which Nimbus would use, is several times slower and would set the pace of a stampede. */
+    private static IssuerKey p256(ECKey key) {
+        ECDomainParameters curve = new ECDomainParameters(CustomNamedCurves.getByName("P-256"));
+        ECPublicKeyParameters point = new ECPublicKeyParameters(
+                curve.getCurve()
+                        .createPoint(key.getX().decodeToBigInteger(), key.getY().decodeToBigInteger()),
+                curve);
+        return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.ES256), token -> {
+            Signer verifier = new DSADigestSigner(new ECDSASigner(), new SHA256Digest(), PlainDSAEncoding.INSTANCE);
+            byte[] input = token.getSigningInput();
+            verifier.init(false, point);
+            verifier.update(input, 0, input.length);
+            return verifier.verifySignature(token.getSignature().decode());
         });
     }
 
