@@ -48,7 +48,7 @@ public final class CellFeed {
 
     /**
      * Whether the room's frames would get here if its speaker sent any. False within 40 ms of both bridges going quiet,
-     * and within about 600 ms of both brokers doing so.
+     * within about 600 ms of both brokers doing so, and while both lanes' frames are lost or arrive too old.
      */
     public boolean isAlive(long room) {
         return isAlive(room, Lane.A) || isAlive(room, Lane.B);

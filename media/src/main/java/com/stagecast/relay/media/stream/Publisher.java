@@ -64,6 +64,7 @@ public final class Publisher {
         long renewedNs;
         long sentNs;
         long pulsedNs;
+        int framesSincePulse;
 
         Outlet(Link link) {
             this.link = link;
@@ -122,6 +123,7 @@ public final class Publisher {
                 flush(outlet, now);
             }
             outlet.frames.raw(out.array(), 0, out.length());
+            outlet.framesSincePulse++;
             if (!outlet.waiting) {
                 outlet.waiting = true;
                 unsent.add(outlet);
@@ -174,12 +176,14 @@ public final class Publisher {
     }
 
     private void pulse(long now) {
-        StreamMessage.PULSE.start(out);
-        liveSlots.get().forEach((int slot) -> out.varint(slot));
+        IntCollection slots = liveSlots.get();
         pulseAtNs = Long.MAX_VALUE;
         for (Outlet outlet : outlets.values()) {
             if (now >= pulseDue(outlet)) {
+                StreamMessage.PULSE.start(out).varint(outlet.framesSincePulse);
+                slots.forEach((int slot) -> out.varint(slot));
                 outlet.link.send(out);
+                outlet.framesSincePulse = 0;
                 outlet.sentNs = now;
                 outlet.pulsedNs = now;
             }

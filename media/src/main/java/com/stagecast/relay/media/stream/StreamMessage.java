@@ -9,7 +9,7 @@ enum StreamMessage {
     SUBSCRIBE,
     /** Downstream: a room id and a frame, for any mix of rooms. */
     FRAMES,
-    /** Downstream: the slots whose audio would get through. It also shows that the sender lives. */
+    /** Downstream: how many frames were sent since the last pulse, then the slots whose audio would get through. */
     PULSE;
 
     static final int HEADER_BYTES = 2;

@@ -14,8 +14,6 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -41,7 +39,7 @@ public final class Subscriber {
     private final LongSet wanted = new LongLinkedOpenHashSet();
     private final LongSet unasked = new LongLinkedOpenHashSet();
     private final LongSet unconfirmed = new LongLinkedOpenHashSet();
-    private final Map<Link, IntSet> liveSlots = new HashMap<>();
+    private final Map<Link, SourceHealth> sources = new HashMap<>();
     private final Counter framesReceived;
     private final Counter expired;
     private long linkStates;
@@ -85,10 +83,10 @@ public final class Subscriber {
         unconfirmed.remove(room);
     }
 
-    /** Whether the neighbour has been heard lately, and last said that the slot's audio gets through. */
+    /** Whether the neighbour has been heard lately, and the slot's audio gets through it in time. */
     public boolean isAlive(@Nullable Link source, int slot, long withinNs) {
-        IntSet slots = liveSlots.get(source);
-        return source != null && slots != null && source.silentNs() < withinNs && slots.contains(slot);
+        SourceHealth health = sources.get(source);
+        return source != null && health != null && source.silentNs() < withinNs && health.carries(slot, env.nowNs());
     }
 
     public boolean isAlive(Room room, long withinNs) {
@@ -96,15 +94,10 @@ public final class Subscriber {
     }
 
     public void onMessage(Link from, Reader in) {
+        SourceHealth health = sources.computeIfAbsent(from, _ -> new SourceHealth());
         switch (in.choice(StreamMessage.values())) {
-            case FRAMES -> onFrames(from, in);
-            case PULSE -> {
-                IntSet slots = liveSlots.computeIfAbsent(from, _ -> new IntOpenHashSet());
-                slots.clear();
-                while (in.remaining() > 0) {
-                    slots.add(in.count());
-                }
-            }
+            case FRAMES -> onFrames(from, health, in);
+            case PULSE -> health.onPulse(in, env.nowNs());
             case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
         }
     }
@@ -115,7 +108,7 @@ public final class Subscriber {
             repeatAtNs = now + REPEAT_INTERVAL_NS;
             if (linksChanged() || now >= renewAtNs) {
                 renewAtNs = now + RENEW_INTERVAL_NS;
-                liveSlots.keySet().retainAll(mesh.links(upstream));
+                sources.keySet().retainAll(mesh.links(upstream));
                 subscribe(wanted);
                 unconfirmed.clear();
             } else {
@@ -129,7 +122,7 @@ public final class Subscriber {
         return repeatAtNs;
     }
 
-    private void onFrames(Link from, Reader in) {
+    private void onFrames(Link from, SourceHealth health, Reader in) {
         long now = env.nowNs();
         while (in.remaining() > 0) {
             long room = in.varint();
@@ -137,7 +130,10 @@ public final class Subscriber {
             framesReceived.increment();
             if (frame.isTooOld(now)) {
                 expired.increment();
-            } else if (wanted.contains(room)) {
+                continue;
+            }
+            health.onTimelyFrame();
+            if (wanted.contains(room)) {
                 sink.onFrame(room, frame);
             }
         }

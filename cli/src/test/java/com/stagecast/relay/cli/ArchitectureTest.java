@@ -1,0 +1,56 @@
+package com.stagecast.relay.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** Holds the discipline that lets the shipped classes run in the simulation. Maven's modules hold the layering. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("com.stagecast.relay");
+
+    private static final String[] MACHINES = {
+        "..relay.protocol..",
+        "..relay.core..",
+        "..relay.media..",
+        "..relay.control..",
+        "..sdk.listen..",
+        "..sdk.speak..",
+        "..sdk.locate.."
+    };
+
+    @Test
+    void machinesOwnNoThreadSocketFileOrRandomness() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(MACHINES)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "java\\.(lang\\.Thread|util\\.Random|security\\.SecureRandom|time\\.Clock"
+                                + "|util\\.concurrent\\.(Executor|ThreadLocalRandom|locks).*|nio\\.(channels|file)\\..*|net\\..*Socket)")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void machinesReadNoRealClock() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(MACHINES)
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theAudioRolesDoNotDependOnEachOtherInCircles() {
+        slices().matching("..relay.media.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+}
