@@ -61,6 +61,11 @@ public final class ApiClient implements Operations, AutoCloseable {
         if (members.isEmpty()) {
             throw new IllegalArgumentException("the API needs at least one URL");
         }
+        for (URI member : members) {
+            if (member.getHost() == null || !List.of("https", "http").contains(String.valueOf(member.getScheme()))) {
+                throw new IllegalArgumentException(member + " is not a URL such as https://host:7002");
+            }
+        }
         this.members = List.copyOf(members);
         this.token = token;
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);

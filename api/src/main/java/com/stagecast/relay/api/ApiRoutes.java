@@ -8,6 +8,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.Request;
@@ -45,17 +46,19 @@ final class ApiRoutes {
 
     private CompletionStage<Response> serve(Endpoint endpoint, Request http) {
         try {
-            authorize(http.bearer());
+            Claims claims = authenticate(http.bearer());
+            var request = endpoint.decode(http.params(), http.query(), http.body());
+            requireScope(claims, request);
             String requestId = Objects.requireNonNullElse(http.header(Endpoints.REQUEST_ID_HEADER), "");
             CompletableFuture<Answer<?>> answer = new CompletableFuture<>();
-            operations.call(requestId, endpoint.decode(http.params(), http.query(), http.body()), answer::complete);
+            operations.call(requestId, request, answer::complete);
             return answer.thenApplyAsync(each -> respond(endpoint, each), encoder);
         } catch (RefusedException e) {
             return respond(endpoint, e.toAnswer()).now();
         }
     }
 
-    private void authorize(@Nullable String token) {
+    private Claims authenticate(@Nullable String token) {
         if (token == null) {
             throw new RefusedException(Problem.UNAUTHENTICATED, "send an admin's token as Authorization: Bearer");
         }
@@ -64,12 +67,25 @@ final class ApiRoutes {
             if (claims.isExpired(wallMs.getAsLong())) {
                 throw new RefusedException(Problem.UNAUTHENTICATED, "the token has expired");
             }
-            // A backend that names a room means to limit the token, and must not get the whole cluster for it.
-            if (claims.access() != Claims.Access.ADMIN || !claims.room().isEmpty()) {
-                throw new RefusedException(Problem.FORBIDDEN, "the API needs a token with the role admin and no room");
+            if (claims.access() != Claims.Access.ADMIN) {
+                throw new RefusedException(Problem.FORBIDDEN, "the API needs a token with the role admin");
             }
+            return claims;
         } catch (Tokens.BadTokenException e) {
             throw new RefusedException(Problem.UNAUTHENTICATED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** A token that names a room is good only for the requests that name the same. */
+    private static void requireScope(Claims claims, com.stagecast.relay.control.ops.Request<?> request) {
+        if (!claims.room().isEmpty()) {
+            String room = Json.MAPPER
+                    .valueToTree(RequestChecks.checked("", request))
+                    .path("room")
+                    .asText();
+            if (!room.equals(claims.room())) {
+                throw new RefusedException(Problem.FORBIDDEN, "this token is only for the room that it names");
+            }
         }
     }
 

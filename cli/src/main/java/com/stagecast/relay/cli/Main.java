@@ -1,5 +1,10 @@
 package com.stagecast.relay.cli;
 
+import com.stagecast.relay.cli.admin.ClusterCommand;
+import com.stagecast.relay.cli.admin.EventsCommand;
+import com.stagecast.relay.cli.admin.FloorCommand;
+import com.stagecast.relay.cli.admin.RoomCommand;
+import com.stagecast.relay.cli.admin.WebhookCommand;
 import com.stagecast.relay.cli.cluster.DownCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
@@ -32,6 +37,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             TokenCommand.class,
+            RoomCommand.class,
+            FloorCommand.class,
+            EventsCommand.class,
+            WebhookCommand.class,
+            ClusterCommand.class,
             NodeCommand.class,
             KeysCommand.class,
             CommandLine.HelpCommand.class,

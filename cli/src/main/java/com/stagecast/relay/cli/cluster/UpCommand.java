@@ -120,6 +120,9 @@ public final class UpCommand implements Callable<Integer> {
             out.println("  export STAGECAST_DIR='" + dir.path().toString().replace("'", "'\\''") + "'");
         }
         out.print("""
+                  ./stagecast room create final
+                  ./stagecast floor grant final caster
+                  ./stagecast cluster status
                   ./stagecast token --room final --sub fan
                   ./stagecast down
                 """);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
@@ -109,7 +110,7 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER -> run(role, loop, Broker::new);
                 case BRIDGE -> run(role, loop, Bridge::new);
-                case REGISTRY -> run(role, loop, context -> new Registry(context, log(role, context)));
+                case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> run(role, loop, context -> new Mesh(context, role));
             }
@@ -118,6 +119,10 @@ public final class RunningNode implements AutoCloseable {
             health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
         }
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    private void serveApi(Started<Registry> registry) throws IOException {
+        keep(ApiServer.start(registry.context(), registry.machine(), config.bindOf(Service.API), credentials.tls()));
     }
 
     private <M extends Machine> Started<M> run(Role role, MachineLoop loop, Function<NodeContext, M> constructor) {

@@ -1,0 +1,118 @@
+package com.stagecast.relay.cli.admin;
+
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.api.wire.ErrorBody;
+import com.stagecast.relay.api.wire.Json;
+import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.cluster.DirOption;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.server.ClusterDir;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** How a command reaches the API and prints its answers, as a picocli mixin. */
+final class Api {
+    private static final String TOKEN_VARIABLE = "STAGECAST_ADMIN_TOKEN";
+    private static final Duration TOKEN_LIFE = Duration.ofMinutes(1);
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    private final DirOption cluster = new DirOption();
+
+    @Option(
+            names = "--api",
+            split = ",",
+            paramLabel = "URL",
+            description = "The API's URLs (default: the cluster's). The token is $" + TOKEN_VARIABLE
+                    + ", or else is minted with the cluster's secrets.")
+    private List<URI> urls = new ArrayList<>();
+
+    @Option(names = "--ca", paramLabel = "PEM", description = "The certificate to trust (default: the cluster's).")
+    private @Nullable Path authority;
+
+    @Option(names = "--json", description = "Print each answer as one line of JSON.")
+    private boolean json;
+
+    private @Nullable ApiClient client;
+
+    /** Makes one call and prints its answer. */
+    void run(Request<?> request) throws IOException {
+        print(call(request));
+    }
+
+    <A> A call(Request<A> request) throws IOException {
+        return switch (client().call(request)) {
+            case Answer.Ok<A> ok -> ok.value();
+            case Answer.Failed<A> failed -> {
+                if (json) {
+                    print(new ErrorBody(failed.problem(), failed.message()));
+                }
+                throw failed.problem() == Problem.INVALID
+                        ? new IllegalArgumentException(failed.message())
+                        : new Failure(failed.message());
+            }
+        };
+    }
+
+    void print(Object answer) {
+        PrintWriter out = spec.commandLine().getOut();
+        out.print(json ? Json.MAPPER.valueToTree(answer) + "\n" : Tables.of(Json.MAPPER.valueToTree(answer)));
+        out.flush();
+    }
+
+    /** Says something to a person, which a script does not get among its data. */
+    void note(String message) {
+        spec.commandLine().getErr().println(message);
+        spec.commandLine().getErr().flush();
+    }
+
+    ClusterDir dir() {
+        return cluster.dir();
+    }
+
+    private ApiClient client() throws IOException {
+        if (client == null) {
+            List<URI> members = urls.isEmpty() ? dir().apiUrls() : urls;
+            Path trusted = authority == null && Files.exists(dir().authorityFile()) ? dir().authorityFile() : authority;
+            client = new ApiClient(members, token(), trusted);
+        }
+        return client;
+    }
+
+    private Supplier<String> token() throws IOException {
+        String given = System.getenv(TOKEN_VARIABLE);
+        if (given != null) {
+            if (!given.strip().matches("[!-~]+")) {
+                throw new IllegalArgumentException("$" + TOKEN_VARIABLE + " does not hold a token");
+            }
+            return given::strip;
+        }
+        if (!dir().secrets().exist()) {
+            throw new IllegalArgumentException(
+                    "set $" + TOKEN_VARIABLE + ", or name a --dir with the cluster's secrets");
+        }
+        Minter minter = dir().minter();
+        return () -> {
+            long nowMs = System.currentTimeMillis();
+            return minter.mint(new Claims("cli", "", Claims.Access.ADMIN, nowMs, nowMs + TOKEN_LIFE.toMillis()));
+        };
+    }
+}

@@ -1,0 +1,140 @@
+package com.stagecast.relay.cli.admin;
+
+import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.server.config.ClusterFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cluster", description = "See and change a running cluster's cells and nodes.")
+public final class ClusterCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** The directory takes a few seconds to see that the last listeners have gone. */
+    private static final Duration GRACE = Duration.ofSeconds(15);
+
+    static final class Drained {
+        @Option(names = "--cell", required = true, description = "A cell.")
+        String cell = "";
+
+        @Option(names = "--node", required = true, description = "A voice server or a broker.")
+        String node = "";
+
+        Write.Target target() {
+            return cell.isEmpty() ? Write.Target.NODE : Write.Target.CELL;
+        }
+
+        String name() {
+            return cell + node;
+        }
+    }
+
+    /** What a drain has yet to move. The listeners of a cell that does not answer are not known. */
+    private record Progress(long listeners, long slots, boolean known) {
+        boolean isDone() {
+            return known && listeners == 0 && slots == 0;
+        }
+    }
+
+    @Command(description = "Show the cells, the broker slots and the nodes.")
+    void status(@Mixin Api api) throws IOException {
+        api.run(new Read.GetCluster());
+    }
+
+    @Command(name = "add-node", description = "Add nodes as the cluster file describes them, or update them from it.")
+    void addNode(@Mixin Api api, @Parameters(arity = "1..*", paramLabel = "NODE") List<String> names)
+            throws IOException {
+        ClusterFile file = api.dir().read();
+        for (var config : names.stream().map(file::node).toList()) {
+            api.run(new Write.PutNode(config.node()));
+        }
+    }
+
+    @Command(name = "remove-node", description = "Remove a node. Drain it first.")
+    void removeNode(@Mixin Api api, @Parameters(paramLabel = "NODE") String node) throws IOException {
+        api.run(new Write.RemoveNode(node));
+    }
+
+    @Command(name = "set-cell", description = "Add a cell, or set its share of new listeners.")
+    void setCell(
+            @Mixin Api api,
+            @Parameters(paramLabel = "CELL") String cell,
+            @Option(
+                            names = "--weight",
+                            defaultValue = "" + Cell.DEFAULT_WEIGHT,
+                            paramLabel = "N",
+                            description = "Relative to other cells (default: ${DEFAULT-VALUE}).")
+                    int weight)
+            throws IOException {
+        api.run(new Write.PutCell(cell, weight));
+    }
+
+    @Command(name = "remove-cell", description = "Remove a cell and its nodes. Drain it first.")
+    void removeCell(@Mixin Api api, @Parameters(paramLabel = "CELL") String cell) throws IOException {
+        api.run(new Write.RemoveCell(cell));
+    }
+
+    @Command(description = "Move the listeners of a cell or a server, or a broker's slots, elsewhere.")
+    void drain(
+            @Mixin Api api,
+            @ArgGroup(multiplicity = "1") Drained drained,
+            @Option(
+                            names = "--within-s",
+                            defaultValue = "60",
+                            paramLabel = "SECONDS",
+                            description = "The deadline (default: ${DEFAULT-VALUE}).")
+                    int withinS,
+            @Option(names = "--wait", description = "Show progress, and return when nothing is left.") boolean wait)
+            throws IOException, InterruptedException {
+        api.run(new Write.Drain(drained.target(), drained.name(), withinS * 1000L));
+        if (wait) {
+            await(api, drained, Duration.ofSeconds(withinS).plus(GRACE));
+        }
+    }
+
+    @Command(description = "End a drain, so that the cell or node takes work again.")
+    void undrain(@Mixin Api api, @ArgGroup(multiplicity = "1") Drained drained) throws IOException {
+        api.run(new Write.CancelDrain(drained.target(), drained.name()));
+    }
+
+    private static void await(Api api, Drained drained, Duration limit) throws IOException, InterruptedException {
+        long untilNs = System.nanoTime() + limit.toNanos();
+        while (true) {
+            Progress left = progress(api.call(new Read.GetCluster()), drained);
+            api.note(
+                    left.known()
+                            ? left.listeners() + " listeners and " + left.slots() + " slots left"
+                            : "its cell does not answer");
+            if (left.isDone()) {
+                return;
+            }
+            if (System.nanoTime() - untilNs > 0) {
+                throw new Failure(drained.name() + " is not seen to be empty, and its deadline has passed");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private static Progress progress(ClusterInfo cluster, Drained drained) {
+        List<ClusterInfo.NodeInfo> nodes = cluster.nodes().stream()
+                .filter(node ->
+                        drained.name().equals(drained.target() == Write.Target.CELL ? node.cell() : node.name()))
+                .toList();
+        return new Progress(
+                nodes.stream().mapToLong(ClusterInfo.NodeInfo::listeners).sum(),
+                cluster.slots().stream()
+                        .filter(slot -> !drained.node.isEmpty()
+                                && List.of(slot.broker(), slot.deposed()).contains(drained.node))
+                        .count(),
+                nodes.stream().noneMatch(node -> node.health() == ClusterInfo.Health.UNKNOWN));
+    }
+}

@@ -1,0 +1,133 @@
+package com.stagecast.relay.cli.admin;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RequestChecks;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "room", description = "Create, inspect and end rooms.")
+public final class RoomCommand {
+    @Command(description = "Open a room.")
+    void create(
+            @Mixin Api api,
+            @Parameters(paramLabel = "ROOM") String room,
+            @Option(
+                            names = "--cells",
+                            split = ",",
+                            paramLabel = "CELL",
+                            description = "Where listeners may sit (default: any cell).")
+                    @Nullable
+                    List<String> cells,
+            @Option(
+                            names = "--handoff",
+                            defaultValue = "barrier",
+                            paramLabel = "MODE",
+                            description = "barrier (the default) or fast.")
+                    RoomInfo.Handoff handoff,
+            @Option(
+                            names = "--region",
+                            defaultValue = "",
+                            paramLabel = "REGION",
+                            description = "Where its speakers are.")
+                    String region)
+            throws IOException {
+        api.run(new Write.CreateRoom(room, Objects.requireNonNullElse(cells, List.of()), handoff, region));
+    }
+
+    @Command(description = "List every room.")
+    void list(@Mixin Api api) throws IOException {
+        List<RoomInfo> rooms = new ArrayList<>();
+        String after = "";
+        do {
+            Read.RoomPage page = api.call(new Read.ListRooms(after, RequestChecks.MAX_PAGE));
+            rooms.addAll(page.rooms());
+            after = page.next();
+        } while (!after.isEmpty());
+        api.print(rooms);
+    }
+
+    @Command(description = "Show a room and its floor.")
+    void show(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        api.run(new Read.GetRoom(room));
+    }
+
+    @Command(description = "End a room, and disconnect everybody in it.")
+    void end(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        api.run(new Write.EndRoom(room));
+    }
+
+    @Command(description = "Set the cells where a room's listeners may sit; none means any.")
+    void assign(
+            @Mixin Api api,
+            @Parameters(index = "0", paramLabel = "ROOM") String room,
+            @Parameters(index = "1..*", paramLabel = "CELL") @Nullable List<String> cells)
+            throws IOException {
+        api.run(new Write.AssignCells(room, Objects.requireNonNullElse(cells, List.of())));
+    }
+
+    @Command(description = "Count a room's listeners, cell by cell.")
+    void counts(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        api.run(new Read.GetCounts(room));
+    }
+
+    @Command(description = "List a room's listeners.")
+    void listeners(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        List<Read.Listener> listeners = new ArrayList<>();
+        SortedSet<String> silentCells = new TreeSet<>();
+        String after = "";
+        do {
+            Read.ListenerPage page = api.call(new Read.ListListeners(room, after, RequestChecks.MAX_LISTENER_PAGE));
+            listeners.addAll(page.listeners());
+            silentCells.addAll(page.silentCells());
+            after = page.next();
+        } while (!after.isEmpty());
+        api.print(listeners);
+        if (!silentCells.isEmpty()) {
+            api.note(
+                    "These cells did not answer, so their listeners may be missing: " + String.join(", ", silentCells));
+        }
+    }
+
+    @Command(description = "Show the cell and the server that a listener is assigned to.")
+    void find(
+            @Mixin Api api,
+            @Parameters(paramLabel = "ROOM") String room,
+            @Parameters(paramLabel = "PARTICIPANT") String participant)
+            throws IOException {
+        api.run(new Read.GetAssignment(room, participant));
+    }
+
+    @Command(description = "Remove a participant, and void the tokens that they have for the room.")
+    void remove(
+            @Mixin Api api,
+            @Parameters(paramLabel = "ROOM") String room,
+            @Parameters(paramLabel = "PARTICIPANT") String participant)
+            throws IOException {
+        api.run(new Write.RemoveParticipant(room, participant));
+    }
+
+    @Command(description = "Show who has come and gone since a cursor.")
+    void presence(
+            @Mixin Api api,
+            @Parameters(paramLabel = "ROOM") String room,
+            @Option(
+                            names = "--cursor",
+                            defaultValue = "",
+                            paramLabel = "CURSOR",
+                            description = "From the last call (default: now).")
+                    String cursor)
+            throws IOException {
+        api.run(new Read.ListPresence(room, cursor));
+    }
+}

@@ -1,0 +1,86 @@
+package com.stagecast.relay.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Lays an answer out for people: its plain fields one to a line, and each list of records as a table. */
+final class Tables {
+    private static final String NOTHING = "-";
+
+    private Tables() {}
+
+    static String of(JsonNode answer) {
+        List<String> parts = new ArrayList<>();
+        List<List<String>> plain = new ArrayList<>();
+        flatten(answer).forEach((name, value) -> {
+            if (value.isArray() && value.path(0).isObject()) {
+                parts.add(table(value));
+            } else {
+                plain.add(List.of(name, text(name, value)));
+            }
+        });
+        if (!plain.isEmpty()) {
+            parts.addFirst(align(plain));
+        }
+        return answer.isArray() ? table(answer) : String.join("\n", parts);
+    }
+
+    private static String table(JsonNode records) {
+        if (records.isEmpty()) {
+            return "none\n";
+        }
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(flatten(records.get(0)).keySet().stream()
+                .map(name -> name.toUpperCase(Locale.ROOT))
+                .toList());
+        records.forEach(each -> rows.add(flatten(each).entrySet().stream()
+                .map(field -> text(field.getKey(), field.getValue()))
+                .toList()));
+        return align(rows);
+    }
+
+    /** A record's fields, with those of the records inside it in their place. */
+    private static Map<String, JsonNode> flatten(JsonNode record) {
+        Map<String, JsonNode> fields = new LinkedHashMap<>();
+        record.forEachEntry((name, value) -> fields.putAll(value.isObject() ? flatten(value) : Map.of(name, value)));
+        return fields;
+    }
+
+    private static String text(String name, JsonNode value) {
+        String text = value.isArray()
+                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+                : value.asText();
+        if (name.endsWith("_ms")) {
+            text = value.asLong() == 0
+                    ? ""
+                    : Instant.ofEpochMilli(value.asLong())
+                            .truncatedTo(ChronoUnit.SECONDS)
+                            .toString();
+        }
+        return text.isEmpty() ? NOTHING : text.replaceAll("\\p{Cc}", "?"); // nothing from a server steers the terminal
+    }
+
+    private static String align(List<List<String>> rows) {
+        int[] widths = new int[rows.getFirst().size()];
+        for (List<String> row : rows) {
+            for (int i = 0; i < widths.length; i++) {
+                widths[i] = Math.max(widths[i], row.get(i).length());
+            }
+        }
+        StringBuilder out = new StringBuilder();
+        for (List<String> row : rows) {
+            for (int i = 0; i < widths.length - 1; i++) {
+                out.append(row.get(i)).repeat(' ', widths[i] - row.get(i).length() + 2);
+            }
+            out.append(row.getLast()).append('\n');
+        }
+        return out.toString();
+    }
+}
