@@ -1,5 +1,8 @@
 package com.stagecast.relay.protocol.listen;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -9,6 +12,21 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param receipt of its last join, or empty if this is its first
  */
 public record JoinRequest(String token, byte[] receipt) {
+    private static final int MAX_RECEIPT_BYTES = 260;
+
+    /** Leaves room in a hello for the longest receipt, so that a token that can join can also resume. */
+    public static final int MAX_TOKEN_BYTES = Acceptor.MAX_BODY_BYTES - MAX_RECEIPT_BYTES - 4;
+
+    /** Throws {@link IllegalArgumentException}, with the cause, unless both fit a hello. */
+    public static void checkFits(String token, byte[] receipt) {
+        if (token.getBytes(UTF_8).length > MAX_TOKEN_BYTES) {
+            throw new IllegalArgumentException("a listener's token may have at most " + MAX_TOKEN_BYTES + " bytes");
+        }
+        if (receipt.length > MAX_RECEIPT_BYTES) {
+            throw new IllegalArgumentException("that is not a receipt: it has over " + MAX_RECEIPT_BYTES + " bytes");
+        }
+    }
+
     public byte[] toBytes() {
         return new Writer().text(token).bytes(receipt).toBytes();
     }

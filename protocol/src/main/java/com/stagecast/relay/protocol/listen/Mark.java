@@ -9,6 +9,9 @@ public record Mark(long grant, long sequence) {
     /** Before every frame, since no grant is 0. */
     public static final Mark NONE = new Mark(0, 0);
 
+    /** After every frame. */
+    public static final Mark LAST = new Mark(Long.MAX_VALUE, Long.MAX_VALUE);
+
     public static Mark of(Frame frame) {
         return new Mark(frame.grant(), frame.sequence());
     }

@@ -84,6 +84,14 @@ public sealed interface Reply {
         }
     }
 
+    /** Answers a repeated hello while its join is still being committed. */
+    record Pending() implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(7);
+        }
+    }
+
     Writer write(Writer out);
 
     static Reply read(Reader in) {
@@ -99,6 +107,7 @@ public sealed interface Reply {
             case 4 -> new Move(in.bool());
             case 5 -> new Challenge(in.u64());
             case 6 -> new End(in.choice(Reason.values()), in.u16());
+            case 7 -> new Pending();
             default -> throw new MalformedException("unknown reply of a voice server");
         };
     }

@@ -29,6 +29,7 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final SecureRandom random = new SecureRandom();
     private final Counters counters = new Counters();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Object turn = new Object();
     private final Selector selector;
     private final DatagramChannel channel;
     private final M machine;
@@ -49,6 +50,13 @@ public final class ClientLoop<M extends Machine> implements Env {
     /** Use it only on the loop's thread: in a posted task, or in one of its events. */
     public M machine() {
         return machine;
+    }
+
+    /** Calls the machine from any thread, between its turns, and also after the loop has ended. */
+    public <T> T ask(Function<M, T> question) {
+        synchronized (turn) {
+            return question.apply(machine);
+        }
     }
 
     /** Runs a last task and ends the thread. From any other thread, it waits for that. */
@@ -114,17 +122,19 @@ public final class ClientLoop<M extends Machine> implements Env {
         try (selector;
                 channel) {
             while (!stopped) {
-                long waitNs = Math.min(machine.onTick(), nowNs() + Timing.SECOND) - nowNs();
+                long waitNs = Math.min(ask(Machine::onTick), nowNs() + Timing.SECOND) - nowNs();
                 selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
                 selector.selectedKeys().clear();
-                SocketAddress from;
-                for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
-                    machine.onDatagram(
-                            Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
-                    buffer.clear();
-                }
-                for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-                    task.run();
+                synchronized (turn) {
+                    SocketAddress from;
+                    for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
+                        machine.onDatagram(
+                                Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
+                        buffer.clear();
+                    }
+                    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                        task.run();
+                    }
                 }
             }
         } catch (IOException e) {

@@ -6,12 +6,12 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.log.ReplicatedLog;
-import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Machine;
@@ -112,7 +112,7 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
-                case VOICE -> run(role, loop, context -> new Mesh(context, role));
+                case VOICE -> run(role, loop, VoiceServer::new);
             }
             health.watch(label(role), loop);
             Counter catalogVersion = loop.counters().get("catalog_version");

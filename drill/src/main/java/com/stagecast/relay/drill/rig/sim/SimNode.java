@@ -6,7 +6,6 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.log.ReplicatedLog;
-import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Harness;
@@ -15,6 +14,7 @@ import com.stagecast.relay.drill.rig.Tally;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
@@ -111,7 +111,7 @@ public final class SimNode {
         ReplicatedLog.Opener opener =
                 harness.watch(role(), state -> Objects.requireNonNull(member).open(context.env(), state));
         return switch (role()) {
-            case VOICE -> new Mesh(context, role());
+            case VOICE -> new VoiceServer(context);
             case BRIDGE -> new Bridge(context);
             case BROKER -> new Broker(context);
             case REGISTRY -> new Registry(context, opener);

@@ -1,0 +1,185 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Tokens;
+import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way in. A join has its token checked off the thread, reserves a seat, waits for the room's feed, and is committed
+ * by the directory; only then is it acknowledged. Every stage is bounded, and every way out of one frees the seat.
+ */
+final class Admission {
+    /** About 60 ms of signature checks for one core. More would only wait. */
+    private static final int MAX_CHECKING = 256;
+
+    /** A second of a stampede, which is longer than a healthy commit takes. */
+    private static final int MAX_JOINING = 2048;
+
+    /** A cell that cannot get the room refuses in time for the listener to try another. */
+    private static final long FEED_WAIT_NS = Timing.SECOND;
+
+    private final Env env;
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final Roster roster;
+    private final Rules rules;
+    private final Seats seats;
+    private final FanOut fanOut;
+    private List<Unfed> unfed = new ArrayList<>();
+    private int checking;
+
+    /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
+    interface Applicant {
+        boolean isWaiting();
+
+        /** Makes the seat, which hears the rest. */
+        Seat seatFor(Pass pass);
+
+        void refuse(Reason reason);
+    }
+
+    private record Checked(Claims claims, @Nullable Receipt receipt) {}
+
+    private record Unfed(Seat seat, @Nullable Receipt receipt, long untilNs) {}
+
+    Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, FanOut fanOut) {
+        this.env = context.env();
+        this.context = context;
+        this.catalog = catalog;
+        this.roster = roster;
+        this.rules = rules;
+        this.seats = seats;
+        this.fanOut = fanOut;
+    }
+
+    /** How long a listener who was turned away for this reason should wait, or 0 if waiting will not help. */
+    static int retryMs(Reason reason) {
+        return switch (reason) {
+            case OVERLOADED -> 500;
+            case UNAVAILABLE, NO_SUCH_ROOM -> 250;
+            case DRAINING, WRONG_SERVER -> 50;
+            default -> 0;
+        };
+    }
+
+    /** Whether another join must be turned away, given how many hellos are still being decrypted. */
+    boolean isOverloaded(int opening) {
+        return opening + checking >= MAX_CHECKING
+                || seats.count(Seat.State.JOINING) >= MAX_JOINING
+                || seats.isFull()
+                || fanOut.isBehind(env.nowNs());
+    }
+
+    boolean isOverloadedWithTickets(int opening) {
+        return opening >= 4 * MAX_CHECKING || seats.isFullOfStandbys();
+    }
+
+    void join(JoinRequest request, Applicant applicant) {
+        long wallMs = env.wallMs();
+        checking++;
+        env.offload(() -> Optional.ofNullable(check(request, wallMs)), checked -> {
+            checking--;
+            if (applicant.isWaiting()) {
+                Reason objection = checked.isEmpty() ? Reason.BAD_TOKEN : reserve(checked.get(), applicant);
+                if (objection != null) {
+                    refuse(applicant, objection);
+                }
+            }
+        });
+    }
+
+    /** Opens a standby for a pass that a server of this cell issued. Null if it was refused. */
+    @Nullable
+    Seat standBy(Pass pass, Applicant applicant) {
+        if (!applicant.isWaiting()) {
+            return null;
+        }
+        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objection(pass);
+        if (objection != null) {
+            refuse(applicant, objection);
+            return null;
+        }
+        Seat seat = applicant.seatFor(pass);
+        return seats.standBy(seat) ? seat : null;
+    }
+
+    void refuse(Applicant applicant, Reason reason) {
+        seats.count("refused_total:", reason);
+        applicant.refuse(reason);
+    }
+
+    /** Moves on the joins that wait for a feed. */
+    void step(long nowNs) {
+        if (!unfed.isEmpty()) {
+            List<Unfed> waiting = unfed;
+            unfed = new ArrayList<>();
+            waiting.forEach(join -> commit(join, nowNs));
+        }
+    }
+
+    private @Nullable Checked check(JoinRequest request, long wallMs) {
+        try {
+            Claims claims = context.tokens().verify(request.token(), wallMs);
+            Receipt receipt = request.receipt().length == 0 ? null : Receipt.read(new Reader(request.receipt()));
+            boolean genuine =
+                    receipt != null && receipt.isFor(context.identity().trust(), claims.participant());
+            return new Checked(claims, genuine ? receipt : null);
+        } catch (Tokens.BadTokenException | MalformedException e) {
+            return null;
+        }
+    }
+
+    private @Nullable Reason reserve(Checked checked, Applicant applicant) {
+        Claims claims = checked.claims();
+        Room room = catalog.room(claims.room());
+        Receipt shown = checked.receipt();
+        if (claims.access() == Claims.Access.ADMIN) {
+            return Reason.WRONG_ROLE;
+        } else if (catalog.version() == 0) {
+            return Reason.UNAVAILABLE;
+        } else if (room == null) {
+            return shown != null && shown.room() <= catalog.version() ? Reason.ROOM_ENDED : Reason.NO_SUCH_ROOM;
+        }
+        Receipt receipt = shown != null && shown.room() == room.id() ? shown : null;
+        if (receipt == null && claims.isExpired(env.wallMs())) {
+            return Reason.TOKEN_EXPIRED;
+        }
+        Pass pass = new Pass(room.id(), claims.participant(), 0, claims.issuedAtMs());
+        Reason objection = rules.objection(pass);
+        if (objection != null || seats.isFull()) {
+            return objection != null ? objection : Reason.OVERLOADED;
+        }
+        Seat seat = applicant.seatFor(pass);
+        seats.reserve(seat);
+        commit(new Unfed(seat, receipt, env.nowNs() + FEED_WAIT_NS), env.nowNs());
+        return null;
+    }
+
+    private void commit(Unfed join, long nowNs) {
+        Seat seat = join.seat();
+        if (seat.state != Seat.State.JOINING) {
+            return;
+        }
+        if (seats.audiences.isFeedAlive(seat.pass.room())) {
+            seat.claim = roster.join(seat.pass.room(), seat.pass.participant(), join.receipt(), seat);
+        } else if (nowNs >= join.untilNs()) {
+            seats.close(seat, Reason.UNAVAILABLE);
+        } else {
+            unfed.add(join);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One room on this server: its merged stream, and everybody who needs it. */
+final class Audience {
+    final long room;
+    final LaneMerge merge;
+    final Broadcast broadcast;
+
+    /** The listeners who sit or stand by here, by participant. */
+    final Map<String, Seat> seats = new HashMap<>();
+
+    final List<Watcher> watchers = new ArrayList<>();
+
+    /** How many seats, joins and watchers keep the room subscribed. */
+    int users;
+
+    long usedNs;
+    long dueNs;
+    boolean ended;
+
+    interface Watcher {
+        void onFrame(Frame frame);
+    }
+
+    Audience(long room, LaneMerge merge, Broadcast broadcast) {
+        this.room = room;
+        this.merge = merge;
+        this.broadcast = broadcast;
+    }
+
+    /** Passes on the frames whose turn has come. */
+    void release(long nowNs) {
+        for (Frame frame = merge.poll(nowNs); frame != null; frame = merge.poll(nowNs)) {
+            broadcast.onFrame(frame, nowNs);
+            // Backwards, since a watcher may close itself.
+            for (int i = watchers.size() - 1; i >= 0; i = Math.min(i, watchers.size()) - 1) {
+                watchers.get(i).onFrame(frame);
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rooms that this server carries. Each is subscribed while somebody needs it, and leaves nothing behind. */
+final class Audiences {
+    /** Timers of many rooms share one pass over them. */
+    private static final long PASS_INTERVAL_NS = 2 * Timing.MS;
+
+    /** Outlasts every frame in flight, so a room that is opened again cannot repeat or reorder one. */
+    private static final long LINGER_NS = 2 * Timing.SECOND;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final CellFeed feed;
+    private final FanOut fanOut;
+    private final Bundling bundling;
+    private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
+    private final List<Audience> all = new ArrayList<>();
+    private final Counter rooms;
+    private long dueNs = Long.MAX_VALUE;
+
+    Audiences(Env env, Mesh mesh, FanOut fanOut, Bundling bundling) {
+        this.env = env;
+        this.mesh = mesh;
+        this.fanOut = fanOut;
+        this.bundling = bundling;
+        feed = new CellFeed(env, mesh, this::onFrame);
+        rooms = env.counters().get("rooms");
+    }
+
+    @Nullable
+    Audience find(long room) {
+        return byRoom.get(room);
+    }
+
+    /** Keeps a room subscribed until {@link #release}. */
+    Audience acquire(long room) {
+        Audience audience = byRoom.get(room);
+        if (audience == null) {
+            audience = new Audience(room, new LaneMerge(env.counters()), new Broadcast(fanOut, bundling, env.random()));
+            byRoom.put(room, audience);
+            all.add(audience);
+            rooms.set(all.size());
+            feed.want(room);
+            wake(audience, 0);
+        }
+        audience.users++;
+        return audience;
+    }
+
+    void release(Audience audience) {
+        audience.users--;
+        audience.usedNs = env.nowNs();
+    }
+
+    boolean isFeedAlive(long room) {
+        return feed.isAlive(room);
+    }
+
+    /** False if this server carries rooms, and gets none of them. */
+    boolean isAnyFeedAlive() {
+        return all.isEmpty() || all.stream().anyMatch(audience -> feed.isAlive(audience.room));
+    }
+
+    /** Has the room looked at by the given time. */
+    void wake(Audience audience, long byNs) {
+        audience.dueNs = Math.min(audience.dueNs, byNs);
+        dueNs = Math.min(dueNs, byNs);
+    }
+
+    long onTick(long nowNs) {
+        if (nowNs >= dueNs) {
+            dueNs = Long.MAX_VALUE;
+            for (int i = all.size() - 1; i >= 0; i--) {
+                Audience audience = all.get(i);
+                if (nowNs >= audience.dueNs) {
+                    tend(audience, i, nowNs);
+                }
+                dueNs = Math.min(dueNs, audience.dueNs);
+            }
+            dueNs = Math.max(dueNs, nowNs + PASS_INTERVAL_NS);
+        }
+        return Math.min(dueNs, feed.onTick());
+    }
+
+    private void onFrame(long room, Frame frame) {
+        Audience audience = byRoom.get(room);
+        if (audience != null) {
+            long nowNs = env.nowNs();
+            audience.merge.offer(frame, nowNs);
+            audience.release(nowNs);
+            wake(audience, Math.min(audience.merge.dueNs(), audience.broadcast.soonestDueNs(nowNs)));
+        }
+    }
+
+    private void tend(Audience audience, int index, long nowNs) {
+        if (audience.users == 0 && nowNs - audience.usedNs >= LINGER_NS) {
+            all.set(index, all.getLast());
+            all.removeLast();
+            byRoom.remove(audience.room);
+            rooms.set(all.size());
+            feed.drop(audience.room);
+            return;
+        }
+        audience.ended = mesh.catalog().room(audience.room) == null;
+        audience.release(nowNs);
+        // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
+        boolean alive = audience.ended || feed.isAlive(audience.room);
+        audience.dueNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
+    }
+}

@@ -1,0 +1,213 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides what a room's listeners are sent, and when. Every datagram promises when the next will come, and a beacon
+ * keeps the promise if no frame does. So a listener can tell a silent speaker from a silent server within one frame.
+ */
+final class Broadcast {
+    private static final long USUAL_FRAME_NS = 20 * Timing.MS;
+    private static final long LONGEST_FRAME_NS = 120 * Timing.MS;
+    private static final long LONGEST_BUNDLE_NS = 60 * Timing.MS;
+
+    /** How late a frame may come from upstream before a beacon goes in its place. */
+    private static final long GRACE_NS = 15 * Timing.MS;
+
+    /** After this much silence, standbys send the next frame too. */
+    private static final long ONSET_AFTER_NS = 60 * Timing.MS;
+
+    /** After this much, beacons slow down. It is later, so that each standby is already on guard by then. */
+    private static final long LULL_AFTER_NS = ONSET_AFTER_NS + 40 * Timing.MS;
+
+    private static final long LULL_BEACON_NS = 200 * Timing.MS;
+    private static final long FEED_CHECK_NS = 4 * Timing.MS;
+    private static final int REPEATED_FRAMES = 4;
+
+    final Backlog backlog = new Backlog();
+    final byte[] roomKey;
+
+    private final FanOut fanOut;
+    private final Bundling bundling;
+    private final List<Wave> waves = new ArrayList<>();
+    private int nextPhase;
+    private long frameNs = USUAL_FRAME_NS;
+    private long frameDueNs;
+    private boolean feedAlive;
+
+    Broadcast(FanOut fanOut, Bundling bundling, RandomGenerator random) {
+        this.fanOut = fanOut;
+        this.bundling = bundling;
+        roomKey = Keys.random(random, Keys.BYTES);
+        nextPhase = random.nextInt(6);
+    }
+
+    boolean isFeedAlive() {
+        return feedAlive;
+    }
+
+    /** Puts a seat in a wave of the given kind, and takes it out of any other. */
+    void place(RemoteSeat seat, Wave.Kind kind, long nowNs) {
+        if (seat.wave != null && seat.wave.kind == kind) {
+            return;
+        }
+        remove(seat);
+        for (Wave wave : waves) {
+            if (wave.kind == kind && wave.seats.size() < Wave.CAPACITY) {
+                wave.add(seat);
+                return;
+            }
+        }
+        boolean plays = kind != Wave.Kind.STANDING_BY;
+        Wave wave = new Wave(this, kind, plays ? nextPhase++ % 6 : 0);
+        wave.next = backlog.end();
+        wave.dueNs = plays ? nowNs + promiseNs(nowNs) : Long.MAX_VALUE;
+        wave.add(seat);
+        waves.add(wave);
+    }
+
+    void remove(RemoteSeat seat) {
+        Wave wave = seat.wave;
+        if (wave != null) {
+            wave.remove(seat);
+            if (wave.seats.isEmpty()) {
+                waves.remove(wave);
+            }
+        }
+    }
+
+    void onFrame(Frame frame, long nowNs) {
+        boolean onset = nowNs - frameDueNs >= ONSET_AFTER_NS;
+        frameNs = Math.clamp(frame.durationUs() * 1000L, USUAL_FRAME_NS, LONGEST_FRAME_NS);
+        frameDueNs = nowNs + frameNs;
+        feedAlive = true;
+        backlog.add(frame, nowNs);
+        int bundle = bundle();
+        for (int i = 0; i < waves.size(); i++) {
+            Wave wave = waves.get(i);
+            if (wave.kind == Wave.Kind.STANDING_BY) {
+                if (onset) {
+                    fanOut.enqueue(wave);
+                }
+            } else if ((backlog.end() + wave.phase) % bundle == 0) {
+                fanOut.enqueue(wave);
+            } else {
+                wave.dueNs = Math.min(wave.dueNs, nowNs + holdNs());
+            }
+        }
+    }
+
+    /** Queues the waves whose promise falls due, and returns when to call again. */
+    long onTick(boolean isFeedAlive, long nowNs) {
+        boolean news = isFeedAlive != feedAlive;
+        feedAlive = isFeedAlive;
+        backlog.expire(nowNs);
+        long dueNs = nowNs + promiseNs(nowNs);
+        for (int i = 0; i < waves.size(); i++) {
+            Wave wave = waves.get(i);
+            if (wave.dueNs <= nowNs || (news && wave.kind != Wave.Kind.STANDING_BY)) {
+                fanOut.enqueue(wave);
+            } else {
+                dueNs = Math.min(dueNs, wave.dueNs);
+            }
+        }
+        // When speech breaks off, listeners must hear at once whether it was the speaker or the feed that stopped.
+        return isLull(nowNs) ? dueNs : Math.min(dueNs, Math.max(frameDueNs + GRACE_NS, nowNs + FEED_CHECK_NS));
+    }
+
+    /** The latest time for the next {@link #onTick}, after a frame or a new seat. */
+    long soonestDueNs(long nowNs) {
+        return nowNs + GRACE_NS;
+    }
+
+    /** Sends a queued wave its frames, or a beacon. */
+    void send(Wave wave, long nowNs) {
+        if (wave.seats.isEmpty()) {
+            return;
+        }
+        backlog.expire(nowNs);
+        long end = backlog.end();
+        if (wave.kind == Wave.Kind.STANDING_BY) {
+            send(wave.seats, 0, Math.max(backlog.start(), end - 1), end);
+            return;
+        }
+        long promiseNs = promiseNs(nowNs);
+        wave.dueNs = nowNs + promiseNs;
+        long from = Math.max(wave.next, backlog.start());
+        long to = Math.min(end, from + bundling.mostFrames());
+        long first = wave.kind == Wave.Kind.REPEATING && !isLull(nowNs) ? firstRepeated(from, to) : from;
+        wave.next = send(wave.seats, promiseNs, first, to);
+        if (wave.next < end) {
+            fanOut.enqueue(wave);
+        }
+    }
+
+    /**
+     * Sends one seat what is kept after one mark and up to another, or else a beacon.
+     *
+     * @return how many datagrams that took
+     */
+    int catchUp(RemoteSeat seat, Mark after, Mark upTo, long nowNs) {
+        backlog.expire(nowNs);
+        Wave wave = seat.wave;
+        long promiseNs = wave == null || wave.kind == Wave.Kind.STANDING_BY ? 0 : Math.max(0, wave.dueNs - nowNs);
+        long to = backlog.after(upTo);
+        long next = after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after));
+        int datagrams = 0;
+        do {
+            next = send(List.of(seat), promiseNs, next, to);
+            datagrams++;
+        } while (next < to);
+        return datagrams;
+    }
+
+    Mark newest() {
+        return backlog.before(backlog.end());
+    }
+
+    private long send(List<RemoteSeat> seats, long promiseNs, long from, long to) {
+        AudioHead head = new AudioHead(feedAlive, ms(promiseNs), ms(holdNs()), backlog.before(from));
+        return fanOut.send(seats, roomKey, head, backlog, from, to);
+    }
+
+    /** Repeats never push a new frame into another datagram. */
+    private long firstRepeated(long from, long to) {
+        int bytes = 0;
+        long first = to;
+        while (first > Math.max(backlog.start(), from - REPEATED_FRAMES)) {
+            bytes += backlog.get(first - 1).payload().length + FanOut.MAX_FRAME_HEADER_BYTES;
+            if (bytes > Frame.MAX_PAYLOAD_BYTES) {
+                break;
+            }
+            first--;
+        }
+        return Math.min(first, from);
+    }
+
+    private int bundle() {
+        return Math.clamp(LONGEST_BUNDLE_NS / frameNs, 1, bundling.frames());
+    }
+
+    private long holdNs() {
+        return bundle() == 1 ? 0 : (bundle() - 1) * frameNs + GRACE_NS;
+    }
+
+    private long promiseNs(long nowNs) {
+        return isLull(nowNs) ? LULL_BEACON_NS : bundle() * frameNs + GRACE_NS;
+    }
+
+    private boolean isLull(long nowNs) {
+        return nowNs - frameDueNs >= LULL_AFTER_NS;
+    }
+
+    private static int ms(long ns) {
+        return (int) Math.ceilDiv(ns, Timing.MS);
+    }
+}

@@ -1,0 +1,67 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** Chooses how many frames share a datagram: one while the server has time to spare, and up to three as it fills. */
+final class Bundling {
+    static final int MAX_FRAMES = 3;
+
+    private static final double RAISE_ABOVE_LOAD = 0.7;
+
+    /** What the load must be expected to stay under, one step down. The distance to the other bound stops flapping. */
+    private static final double EASE_BELOW_LOAD = 0.55;
+
+    /** Long enough for the load to show the last step. */
+    private static final long RAISE_AFTER_NS = 200 * Timing.MS;
+
+    /** Longer than a pause for breath, in which any server is idle. */
+    private static final long EASE_AFTER_NS = 3 * Timing.SECOND;
+
+    private final Env env;
+    private final boolean forced;
+    private final Counter gauge;
+    private int frames;
+    private long raisedNs;
+    private long tightNs;
+
+    Bundling(Env env, VoiceOptions options) {
+        this.env = env;
+        forced = options.framesPerDatagram() > 0;
+        gauge = env.counters().get("frames_per_datagram");
+        set(Math.max(1, options.framesPerDatagram()));
+    }
+
+    /** How many frames to wait for. */
+    int frames() {
+        return frames;
+    }
+
+    /** How many frames to pack when the server is behind and they are there anyway. */
+    int mostFrames() {
+        return forced ? frames : MAX_FRAMES;
+    }
+
+    void adapt(long nowNs) {
+        if (forced) {
+            return;
+        }
+        double load = env.load();
+        if (load > RAISE_ABOVE_LOAD && frames < MAX_FRAMES && nowNs - raisedNs >= RAISE_AFTER_NS) {
+            set(frames + 1);
+            raisedNs = nowNs;
+        }
+        if (frames == 1 || load * frames >= EASE_BELOW_LOAD * (frames - 1)) {
+            tightNs = nowNs;
+        } else if (nowNs - tightNs >= EASE_AFTER_NS) {
+            set(frames - 1);
+            tightNs = nowNs;
+        }
+    }
+
+    private void set(int newFrames) {
+        frames = newFrames;
+        gauge.set(frames);
+    }
+}

@@ -1,0 +1,92 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.AudioCipher;
+import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/** Sends the waves that are due, a slice at a time. Each wave is queued at most once, which bounds the queues. */
+final class FanOut {
+    static final int MAX_FRAME_HEADER_BYTES = 56;
+
+    /** A queue that has not been empty for three full bundles is not going to be, unless other work gives way. */
+    private static final long BEHIND_AFTER_NS = 180 * Timing.MS;
+
+    private final Env env;
+    private final Queue<Wave> playing = new ArrayDeque<>();
+    private final Queue<Wave> standingBy = new ArrayDeque<>();
+    private final AudioCipher cipher = new AudioCipher();
+    private final Writer body = new Writer();
+    private final Counter deliveries;
+    private final Counter datagrams;
+    private final Counter beacons;
+    private long stampUs;
+    private long emptyNs;
+
+    FanOut(Env env) {
+        this.env = env;
+        deliveries = env.counters().get("deliveries_total");
+        datagrams = env.counters().get("audio_datagrams_total");
+        beacons = env.counters().get("beacons_total");
+    }
+
+    void enqueue(Wave wave) {
+        if (!wave.queued) {
+            wave.queued = true;
+            if (playing.isEmpty()) {
+                emptyNs = env.nowNs();
+            }
+            (wave.kind == Wave.Kind.STANDING_BY ? standingBy : playing).add(wave);
+        }
+    }
+
+    /** Sends about one full wave's worth, and says whether more is waiting. */
+    boolean sendSlice() {
+        for (int sent = 0; sent < Wave.CAPACITY; ) {
+            Wave wave = playing.isEmpty() ? standingBy.poll() : playing.poll();
+            if (wave == null) {
+                return false;
+            }
+            wave.queued = false;
+            wave.broadcast.send(wave, env.nowNs());
+            sent += wave.seats.size();
+        }
+        return !playing.isEmpty() || !standingBy.isEmpty();
+    }
+
+    boolean isBehind(long nowNs) {
+        return !playing.isEmpty() && nowNs - emptyNs > BEHIND_AFTER_NS;
+    }
+
+    /**
+     * Sends each seat one datagram with as many of the frames from {@code from} up to {@code to} as fit.
+     *
+     * @return the index of the first frame that was left out
+     */
+    long send(List<RemoteSeat> seats, byte[] roomKey, AudioHead head, Backlog backlog, long from, long to) {
+        head.write(body.clear());
+        long next = from;
+        for (; next < to; next++) {
+            int length = body.length();
+            backlog.get(next).write(body);
+            if (body.length() > AudioCipher.MAX_BODY_BYTES) {
+                body.truncate(length);
+                break;
+            }
+        }
+        stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
+        int length = cipher.seal(roomKey, stampUs, body);
+        for (int i = 0; i < seats.size(); i++) {
+            RemoteSeat seat = seats.get(i);
+            env.send(seat.session.peer(), cipher.copyFor(seat.session.id(), seat.tagHigh, seat.tagLow), length);
+        }
+        deliveries.add((next - from) * seats.size());
+        (next == from ? beacons : datagrams).add(seats.size());
+        return next;
+    }
+}

@@ -1,0 +1,30 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/**
+ * Who was admitted to which room. It is what a ticket holds, so any server of the cell can seat its bearer unaided.
+ *
+ * @param generation of the assignment that the directory committed, or 0 until it has
+ * @param issuedAtMs of the token that was shown, which an eviction is compared with
+ */
+record Pass(long room, String participant, long generation, long issuedAtMs) {
+    Pass committedAs(long newGeneration) {
+        return new Pass(room, participant, newGeneration, issuedAtMs);
+    }
+
+    byte[] toBytes() {
+        return new Writer()
+                .varint(room)
+                .text(participant)
+                .varint(generation)
+                .u64(issuedAtMs)
+                .toBytes();
+    }
+
+    static Pass read(byte[] bytes) {
+        Reader in = new Reader(bytes);
+        return new Pass(in.varint(), in.text(), in.varint(), in.u64());
+    }
+}

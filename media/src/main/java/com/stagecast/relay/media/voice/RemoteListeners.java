@@ -1,0 +1,188 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.mesh.Guests;
+import com.stagecast.relay.media.door.Door;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.secure.Ticket;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of listeners who speak the native protocol. It hands each datagram to its seat. */
+final class RemoteListeners implements Guests {
+    /** A session that was ended repeats why for this long, in case the first word was lost. */
+    private static final long FAREWELL_NS = 3 * Timing.SECOND;
+
+    private static final int MAX_FAREWELLS = 16_384;
+    private static final int FAREWELL_REPEATS = 8;
+
+    final Env env;
+    final FanOut fanOut;
+    final Standbys standbys;
+
+    private final byte[] cellKey;
+    private final Admission admission;
+    private final Seats seats;
+    private final Door door;
+    private final Long2ObjectMap<RemoteSeat> bySession = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Farewell> farewells = new Long2ObjectLinkedOpenHashMap<>();
+    private final Writer out = new Writer();
+
+    private static final class Farewell {
+        final Session session;
+        final Reply.End end;
+        final long untilNs;
+        int repeats;
+
+        Farewell(Session session, Reply.End end, long untilNs) {
+            this.session = session;
+            this.end = end;
+            this.untilNs = untilNs;
+        }
+    }
+
+    RemoteListeners(
+            NodeContext context, Admission admission, Seats seats, FanOut fanOut, Standbys standbys, Door door) {
+        this.env = context.env();
+        this.cellKey = context.cellKey();
+        this.admission = admission;
+        this.seats = seats;
+        this.fanOut = fanOut;
+        this.standbys = standbys;
+        this.door = door;
+    }
+
+    @Override
+    public long busyForNs(Caller caller, int opening) {
+        boolean busy =
+                caller == Caller.TICKET ? admission.isOverloadedWithTickets(opening) : admission.isOverloaded(opening);
+        return busy ? Admission.retryMs(Reason.OVERLOADED) * Timing.MS : 0;
+    }
+
+    @Override
+    public void onHello(Acceptor.Hello hello) {
+        Caller caller = hello.caller();
+        Application application = new Application(hello.session(), env.nowNs());
+        if (caller == Caller.TOKEN) {
+            admission.join(JoinRequest.read(new Reader(hello.body())), application);
+        } else if (admission.standBy(Pass.read(hello.ticket()), application) instanceof RemoteSeat seat) {
+            seat.onStandingBy();
+        }
+    }
+
+    @Override
+    public void onHelloAgain(long session) {
+        RemoteSeat seat = bySession.get(session);
+        if (seat != null) {
+            seat.onHelloAgain(env.nowNs());
+        } else {
+            repeatFarewell(session);
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, int type, long session, Reader datagram) {
+        if (type == Datagram.LOCATE) {
+            door.onLocate(from, session, datagram);
+            return;
+        }
+        RemoteSeat seat = type == Datagram.SEALED ? bySession.get(session) : null;
+        if (seat == null) {
+            env.counters().dropped("unknown_session").increment();
+            repeatFarewell(session);
+            return;
+        }
+        Reader message = seat.session.open(datagram);
+        long nowNs = env.nowNs();
+        if (message == null) {
+            env.counters().dropped("forged_or_replayed").increment();
+        } else if (seat.spend(nowNs)) {
+            seat.onRequest(from, Request.read(message), nowNs);
+        }
+    }
+
+    void step(long nowNs) {
+        while (!farewells.isEmpty() && farewells.get(farewells.firstLongKey()).untilNs <= nowNs) {
+            farewells.removeFirst();
+        }
+    }
+
+    Reply.Joined acknowledge(Pass pass, Receipt receipt) {
+        receipt.write(out.clear());
+        return new Reply.Joined(pass.generation(), out.toBytes(), Ticket.issue(cellKey, env.random(), pass.toBytes()));
+    }
+
+    void send(Session session, Reply reply) {
+        sendTo(session, session.peer(), reply);
+    }
+
+    void sendTo(Session session, Address to, Reply reply) {
+        session.sendTo(env, to, reply.write(out.clear()));
+    }
+
+    void forget(Session session, @Nullable Reason reason) {
+        bySession.remove(session.id());
+        if (reason != null) {
+            sayFarewell(session, reason);
+        }
+    }
+
+    private void sayFarewell(Session session, Reason reason) {
+        if (farewells.size() >= MAX_FAREWELLS) {
+            farewells.removeFirst();
+        }
+        Reply.End end = new Reply.End(reason, Admission.retryMs(reason));
+        farewells.put(session.id(), new Farewell(session, end, env.nowNs() + FAREWELL_NS));
+        send(session, end);
+    }
+
+    private void repeatFarewell(long session) {
+        Farewell farewell = farewells.get(session);
+        if (farewell != null && farewell.repeats++ < FAREWELL_REPEATS) {
+            send(farewell.session, farewell.end);
+        }
+    }
+
+    private final class Application implements Admission.Applicant {
+        private final Session session;
+        private final long helloNs;
+
+        Application(Session session, long helloNs) {
+            this.session = session;
+            this.helloNs = helloNs;
+        }
+
+        /** Session numbers travel in the clear, so a hello must not be able to take over another's. */
+        @Override
+        public boolean isWaiting() {
+            return !bySession.containsKey(session.id());
+        }
+
+        @Override
+        public Seat seatFor(Pass pass) {
+            RemoteSeat seat = new RemoteSeat(RemoteListeners.this, seats, pass, session, helloNs);
+            bySession.put(session.id(), seat);
+            return seat;
+        }
+
+        @Override
+        public void refuse(Reason reason) {
+            sayFarewell(session, reason);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/** The seat of a listener who speaks the native protocol, and the server's side of that conversation. */
+final class RemoteSeat extends Seat {
+    private static final long LEASE_NS = Request.LEASE_MS * Timing.MS;
+
+    /** A listener may have the server read or send 100 datagrams a second, and a second's worth at once. */
+    private static final long COST_NS = 10 * Timing.MS;
+
+    private static final long BURST_NS = Timing.SECOND;
+
+    final Session session;
+    final long tagHigh;
+    final long tagLow;
+
+    @Nullable
+    Wave wave;
+
+    int indexInWave;
+
+    private final RemoteListeners server;
+    private final long helloNs;
+    private Reply.@Nullable Welcome welcome; // kept until the listener shows that it has arrived
+    private long leaseEndNs;
+    private long coverEndNs;
+    private long spentUntilNs;
+    private boolean wantsRepeats;
+    private @Nullable Address challenged;
+    private long challenge;
+    private @Nullable Link standby;
+    private int standbySessions;
+
+    RemoteSeat(RemoteListeners server, Seats seats, Pass pass, Session session, long helloNs) {
+        super(seats, pass);
+        this.server = server;
+        this.session = session;
+        this.helloNs = helloNs;
+        tagHigh = server.env.random().nextLong();
+        tagLow = server.env.random().nextLong();
+    }
+
+    @Override
+    void onJoined(Receipt receipt) {
+        long nowNs = server.env.nowNs();
+        welcome(server.acknowledge(pass, receipt), chooseStandby(""), nowNs);
+        catchUp(Mark.NONE, nowNs);
+    }
+
+    void onStandingBy() {
+        welcome(null, null, server.env.nowNs());
+    }
+
+    void onHelloAgain(long nowNs) {
+        Reply answer = state == State.JOINING ? new Reply.Pending() : welcome;
+        if (answer != null && spend(nowNs)) {
+            server.send(session, answer);
+        }
+    }
+
+    /** Counts a datagram against the listener's allowance, and says whether it was within it. */
+    boolean spend(long nowNs) {
+        if (spentUntilNs > nowNs + BURST_NS) {
+            server.env.counters().dropped("over_allowance").increment();
+            return false;
+        }
+        spentUntilNs = Math.max(spentUntilNs, nowNs) + COST_NS;
+        return true;
+    }
+
+    void onRequest(Address from, Request request, long nowNs) {
+        if (request instanceof Request.Leave) {
+            seats.close(this, null);
+        } else if (state == State.JOINING) {
+            server.env.counters().dropped("not_seated").increment();
+        } else if (!from.equals(session.peer())) {
+            onNewAddress(from, request);
+        } else {
+            switch (request) {
+                case Request.Ping ping -> onPing(ping, nowNs);
+                case Request.Resend resend -> onResend(resend, nowNs);
+                case Request.Cover cover -> {
+                    coverEndNs = nowNs + Request.COVER_MS * Timing.MS;
+                    place(nowNs);
+                    catchUp(cover.after(), nowNs);
+                    server.env.counters().get("covers_total").increment();
+                }
+                case Request.Rest _ -> {
+                    coverEndNs = 0;
+                    place(nowNs);
+                }
+                case Request.Proof _, Request.Leave _ -> {}
+            }
+        }
+    }
+
+    @Override
+    void onClosed(@Nullable Reason reason) {
+        audience.broadcast.remove(this);
+        server.forget(session, reason);
+    }
+
+    @Override
+    void askToMove(boolean leaveCell) {
+        server.send(session, new Reply.Move(leaveCell));
+    }
+
+    @Override
+    void tend(long nowNs) {
+        if (nowNs >= leaseEndNs) {
+            server.env.counters().get("leases_expired_total").increment();
+            seats.close(this, null);
+        } else if (state == State.STANDING_BY) {
+            place(nowNs);
+        } else if (!hasGoodStandby()) {
+            Reply.Standby advice = chooseStandby("");
+            if (advice != null) {
+                server.send(session, advice);
+            }
+        }
+    }
+
+    private void welcome(Reply.@Nullable Joined joined, Reply.@Nullable Standby advice, long nowNs) {
+        leaseEndNs = nowNs + LEASE_NS;
+        AudioKeys keys = new AudioKeys(audience.broadcast.roomKey, tagHigh, tagLow);
+        welcome = new Reply.Welcome(helloNs / 1000, keys, joined, advice);
+        server.send(session, welcome);
+        place(nowNs);
+    }
+
+    private void onPing(Request.Ping ping, long nowNs) {
+        welcome = null;
+        leaseEndNs = nowNs + LEASE_NS;
+        wantsRepeats = ping.wantsRepeats();
+        if (ping.wantsSeat() && state == State.STANDING_BY) {
+            seats.takeOver(this);
+        }
+        if (state == State.CLOSED) {
+            return;
+        }
+        place(nowNs);
+        Reply.Standby advice = null;
+        if (state == State.SEATED) {
+            if (standby == null || !standby.node().equals(ping.standby())) {
+                setStandby(server.standbys.linkTo(ping.standby()));
+            }
+            advice = hasGoodStandby() ? null : chooseStandby(ping.avoid());
+        }
+        server.send(session, new Reply.Pong(ping.askedUs(), nowNs / 1000, audience.broadcast.newest(), advice));
+    }
+
+    private void onResend(Request.Resend resend, long nowNs) {
+        // An overloaded server loses datagrams itself, and repairing those would only make it lose more.
+        if (server.fanOut.isBehind(nowNs)) {
+            server.env.counters().dropped("resend_while_behind").increment();
+        } else {
+            server.env.counters().get("resends_total").increment();
+            spentUntilNs += COST_NS * audience.broadcast.catchUp(this, resend.after(), resend.upTo(), nowNs);
+        }
+    }
+
+    /** Nothing but a challenge goes to an address until it has answered one, however authentic the request. */
+    private void onNewAddress(Address from, Request request) {
+        if (request instanceof Request.Proof(long nonce) && nonce == challenge && from.equals(challenged)) {
+            session.moveTo(from);
+            challenged = null;
+            server.env.counters().get("address_changes_total").increment();
+            return;
+        }
+        if (!from.equals(challenged)) {
+            challenged = from;
+            challenge = server.env.random().nextLong();
+        }
+        server.sendTo(session, from, new Reply.Challenge(challenge));
+    }
+
+    private void catchUp(Mark after, long nowNs) {
+        spentUntilNs += COST_NS * audience.broadcast.catchUp(this, after, Mark.LAST, nowNs);
+    }
+
+    private void place(long nowNs) {
+        Wave before = wave;
+        Wave.Kind playing = wantsRepeats ? Wave.Kind.REPEATING : Wave.Kind.PLAYING;
+        audience.broadcast.place(
+                this, state == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
+        if (wave != before) {
+            seats.audiences.wake(audience, nowNs);
+        }
+    }
+
+    /** A standby that has restarted has forgotten the listener, and shows it by a new session with this server. */
+    private boolean hasGoodStandby() {
+        return standby != null && standby.sessions() == standbySessions && server.standbys.isFit(standby);
+    }
+
+    private Reply.@Nullable Standby chooseStandby(String avoid) {
+        Reply.Standby advice = server.standbys.choose(pass.room(), avoid);
+        if (advice != null) {
+            setStandby(server.standbys.linkTo(advice.name()));
+        }
+        return advice;
+    }
+
+    private void setStandby(@Nullable Link link) {
+        standby = link;
+        standbySessions = link == null ? 0 : link.sessions();
+    }
+}

@@ -1,0 +1,66 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Eviction;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.wire.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** What the catalog says about who may sit on this server. */
+final class Rules {
+    private final Catalog catalog;
+    private final Node seed;
+
+    Rules(Catalog catalog, Node seed) {
+        this.catalog = catalog;
+        this.seed = seed;
+    }
+
+    int seats() {
+        return self().seats();
+    }
+
+    /** The Unix time by which this server or its cell must be empty, or 0 if neither is draining. */
+    long drainByMs() {
+        long nodeMs = self().drainByMs();
+        long cellMs = cellDrainByMs();
+        return nodeMs == 0 || cellMs == 0 ? Math.max(nodeMs, cellMs) : Math.min(nodeMs, cellMs);
+    }
+
+    /** Whether the room's listeners have to go to another cell. */
+    boolean mustLeaveCell(long roomId) {
+        Room room = catalog.room(roomId);
+        return cellDrainByMs() != 0 || (room != null && !room.allows(seed.cell()));
+    }
+
+    /** Why a newcomer cannot have a session here, or null if it can. */
+    @Nullable
+    Reason objection(Pass pass) {
+        Room room = catalog.room(pass.room());
+        if (room == null) {
+            return pass.room() > catalog.version() ? Reason.UNAVAILABLE : Reason.ROOM_ENDED;
+        } else if (isEvicted(pass)) {
+            return Reason.REMOVED;
+        } else if (!room.allows(seed.cell())) {
+            return Reason.WRONG_SERVER;
+        }
+        return drainByMs() != 0 ? Reason.DRAINING : null;
+    }
+
+    boolean isEvicted(Pass pass) {
+        Eviction eviction = catalog.eviction(pass.room(), pass.participant());
+        return eviction != null && pass.issuedAtMs() <= eviction.atMs();
+    }
+
+    private long cellDrainByMs() {
+        Cell cell = catalog.cell(seed.cell());
+        return cell == null ? 0 : cell.drainByMs();
+    }
+
+    private Node self() {
+        Node current = catalog.node(seed.name());
+        return current == null ? seed : current;
+    }
+}

@@ -1,0 +1,196 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.catalog.Eviction;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every seat of this server, and each step in a seat's life, in constant time. What concerns many seats at once, such as
+ * leases, a drain or a room's end, is found by a round that visits a few of them at a time.
+ */
+final class Seats {
+    static final long STEP_NS = 20 * Timing.MS;
+
+    private static final int STEPS_PER_ROUND = 25;
+
+    /** A drain asks this many listeners a second to move, or more if its deadline is near. */
+    private static final int MOVES_PER_SECOND = 1000;
+
+    final Audiences audiences;
+
+    private final Env env;
+    private final Roster roster;
+    private final Rules rules;
+    private final Queue<Seat> round = new ArrayDeque<>(); // closed seats drop out when their turn comes
+    private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
+    private int leftInRound;
+    private int stepsLeft;
+    private int roundsToCheckEvictions;
+
+    Seats(Env env, Audiences audiences, Roster roster, Rules rules) {
+        this.env = env;
+        this.audiences = audiences;
+        this.roster = roster;
+        this.rules = rules;
+        byState[Seat.State.JOINING.ordinal()] = env.counters().get("joining");
+        byState[Seat.State.SEATED.ordinal()] = env.counters().get("listeners");
+        byState[Seat.State.STANDING_BY.ordinal()] = env.counters().get("standbys");
+    }
+
+    int count(Seat.State state) {
+        return (int) byState[state.ordinal()].value();
+    }
+
+    boolean isFull() {
+        return count(Seat.State.SEATED) + count(Seat.State.JOINING) >= rules.seats();
+    }
+
+    /** Each listener has one standby, so twice the seats allows for servers that are unevenly filled. */
+    boolean isFullOfStandbys() {
+        return count(Seat.State.STANDING_BY) >= 2L * rules.seats();
+    }
+
+    void reserve(Seat seat) {
+        setState(seat, Seat.State.JOINING);
+        round.add(seat);
+    }
+
+    void commit(Seat seat, Receipt receipt) {
+        seat.pass = seat.pass.committedAs(receipt.generation());
+        Reason objection = rules.objection(seat.pass);
+        if (objection != null) {
+            close(seat, objection);
+        } else if (list(seat)) {
+            setState(seat, Seat.State.SEATED);
+            env.counters().get("joins_total").increment();
+            seat.onJoined(receipt);
+        }
+    }
+
+    /** Opens a seat for a pass that was committed earlier, and says whether it is still the participant's newest. */
+    boolean standBy(Seat seat) {
+        setState(seat, Seat.State.STANDING_BY);
+        round.add(seat);
+        return list(seat);
+    }
+
+    /** Seats a standby at once. A lost server's listeners may overfill the others by half, which bundling absorbs. */
+    void takeOver(Seat seat) {
+        if (count(Seat.State.SEATED) >= rules.seats() * 3L / 2) {
+            close(seat, Reason.OVERLOADED);
+            return;
+        }
+        seat.claim = roster.resume(seat.pass.room(), seat.pass.participant(), seat.pass.generation(), seat);
+        setState(seat, Seat.State.SEATED);
+        env.counters().get("takeovers_total").increment();
+    }
+
+    /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
+    void close(Seat seat, @Nullable Reason reason) {
+        if (seat.state == Seat.State.CLOSED) {
+            return;
+        }
+        if (reason != null) {
+            count(seat.state == Seat.State.JOINING ? "refused_total:" : "ended_total:", reason);
+        }
+        setState(seat, Seat.State.CLOSED);
+        if (seat.claim != null) {
+            seat.claim.release();
+        }
+        seat.audience.seats.remove(seat.pass.participant(), seat);
+        audiences.release(seat.audience);
+        seat.onClosed(reason);
+    }
+
+    void count(String prefix, Reason reason) {
+        env.counters().get(prefix + reason.name().toLowerCase(Locale.ROOT)).increment();
+    }
+
+    void onChange(CatalogFeed.Change change) {
+        if (change.entry() == null) {
+            roundsToCheckEvictions = 2; // the rest of this round, and a whole one
+        } else if (change.entry() instanceof Eviction eviction) {
+            Audience audience = audiences.find(eviction.room());
+            Seat seat = audience == null ? null : audience.seats.get(eviction.participant());
+            if (seat != null && rules.isEvicted(seat.pass)) {
+                close(seat, Reason.REMOVED);
+            }
+        }
+    }
+
+    /** Visits the next few seats. It is called every {@link #STEP_NS}. */
+    void step(long nowNs) {
+        if (stepsLeft == 0) {
+            stepsLeft = STEPS_PER_ROUND;
+            leftInRound = round.size();
+            roundsToCheckEvictions = Math.max(-1, roundsToCheckEvictions - 1);
+        }
+        int visits = Math.ceilDiv(leftInRound, stepsLeft--);
+        leftInRound -= visits;
+        long drainByMs = rules.drainByMs();
+        long leftMs = drainByMs == 0 ? Long.MAX_VALUE : drainByMs - env.wallMs();
+        long moves = Math.max(MOVES_PER_SECOND, 4000L * round.size() / Math.max(1, leftMs)) * STEP_NS / Timing.SECOND;
+        for (; visits > 0; visits--) {
+            Seat seat = round.remove();
+            if (seat.state == Seat.State.SEATED || seat.state == Seat.State.STANDING_BY) {
+                visit(seat, leftMs <= 0, nowNs);
+            }
+            if (seat.state == Seat.State.SEATED && moves > 0) {
+                boolean leaveCell = rules.mustLeaveCell(seat.pass.room());
+                if (leaveCell || drainByMs != 0) {
+                    seat.askToMove(leaveCell);
+                    moves--;
+                }
+            }
+            if (seat.state != Seat.State.CLOSED) {
+                round.add(seat);
+            }
+        }
+    }
+
+    private void visit(Seat seat, boolean drainIsOver, long nowNs) {
+        if (seat.audience.ended) {
+            close(seat, Reason.ROOM_ENDED);
+        } else if (roundsToCheckEvictions >= 0 && rules.isEvicted(seat.pass)) {
+            close(seat, Reason.REMOVED);
+        } else if (drainIsOver) {
+            close(seat, Reason.DRAINING);
+        } else {
+            seat.tend(nowNs);
+        }
+    }
+
+    /** Makes this the participant's one seat here, unless a later join already holds that. */
+    private boolean list(Seat seat) {
+        Seat other = seat.audience.seats.get(seat.pass.participant());
+        if (other != null && other.pass.generation() > seat.pass.generation()) {
+            close(seat, Reason.REPLACED);
+            return false;
+        }
+        if (other != null) {
+            // An equal generation is the same listener, which has given the older session up.
+            close(other, other.pass.generation() < seat.pass.generation() ? Reason.REPLACED : null);
+        }
+        seat.audience.seats.put(seat.pass.participant(), seat);
+        return true;
+    }
+
+    private void setState(Seat seat, Seat.State state) {
+        if (seat.state != Seat.State.CLOSED) {
+            byState[seat.state.ordinal()].add(-1);
+        }
+        if (state != Seat.State.CLOSED) {
+            byState[state.ordinal()].increment();
+        }
+        seat.state = state;
+    }
+}

@@ -1,0 +1,47 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.wire.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other servers of the cell, as standbys. This server watches them for all its listeners, who can therefore ping
+ * their standbys seldom.
+ */
+final class Standbys {
+    private static final int DRAWS = 4;
+
+    private final Mesh mesh;
+    private final Roster roster;
+
+    Standbys(Mesh mesh, Roster roster) {
+        this.mesh = mesh;
+        this.roster = roster;
+    }
+
+    /** A standby for a listener of the room, if possible not the one to avoid. Null if there is none. */
+    Reply.@Nullable Standby choose(long room, String avoid) {
+        Node node = roster.peers().standby(room);
+        for (int draw = 1; draw < DRAWS && node != null && node.name().equals(avoid); draw++) {
+            node = roster.peers().standby(room);
+        }
+        Link link = node == null ? null : linkTo(node.name());
+        return node == null || link == null || !isFit(link)
+                ? null
+                : new Reply.Standby(node.name(), node.addressOf(Role.VOICE));
+    }
+
+    @Nullable
+    Link linkTo(String server) {
+        return mesh.link(server, Role.VOICE);
+    }
+
+    boolean isFit(Link link) {
+        Node node = mesh.catalog().node(link.node());
+        return link.isUp() && node != null && node.drainByMs() == 0;
+    }
+}

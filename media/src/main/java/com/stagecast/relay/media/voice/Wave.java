@@ -1,0 +1,59 @@
+package com.stagecast.relay.media.voice;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Listeners of one room who are sent the same body, one after another. A wave is the unit of encryption and of
+ * staggering, and the longest that the server sends without reading its socket.
+ */
+final class Wave {
+    /** Under a millisecond of sending. */
+    static final int CAPACITY = 128;
+
+    final Broadcast broadcast;
+    final Kind kind;
+
+    /** Staggers bundles: a wave is due when the frame count plus its phase divides by the size of a bundle. */
+    final int phase;
+
+    final List<RemoteSeat> seats = new ArrayList<>();
+
+    /** The index in the backlog of the first frame that it has not been sent. */
+    long next;
+
+    /** When it must be sent something, as its listeners were promised. */
+    long dueNs;
+
+    boolean queued;
+
+    enum Kind {
+        /** Gets every frame, and beacons between. */
+        PLAYING,
+        /** The same, and each datagram repeats the frames before it. */
+        REPEATING,
+        /** Gets only the first frame after a silence, which shows a listener that its own server missed it. */
+        STANDING_BY
+    }
+
+    Wave(Broadcast broadcast, Kind kind, int phase) {
+        this.broadcast = broadcast;
+        this.kind = kind;
+        this.phase = phase;
+    }
+
+    void add(RemoteSeat seat) {
+        seat.wave = this;
+        seat.indexInWave = seats.size();
+        seats.add(seat);
+    }
+
+    void remove(RemoteSeat seat) {
+        RemoteSeat last = seats.removeLast();
+        if (last != seat) {
+            seats.set(seat.indexInWave, last);
+            last.indexInWave = seat.indexInWave;
+        }
+        seat.wave = null;
+    }
+}

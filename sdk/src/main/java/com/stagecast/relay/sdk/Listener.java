@@ -1,0 +1,46 @@
+package com.stagecast.relay.sdk;
+
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerStats;
+import com.stagecast.relay.sdk.run.ClientLoop;
+import java.io.IOException;
+
+/**
+ * Listens to a room. It joins at once and keeps itself hearing until it is closed or turned away for good. Events come
+ * on its own thread; any thread may call it.
+ */
+public final class Listener implements AutoCloseable {
+    private final ClientLoop<ListenerMachine> loop;
+
+    private Listener(ClientLoop<ListenerMachine> loop) {
+        this.loop = loop;
+    }
+
+    /** Starts joining the room that the token names. */
+    public static Listener join(String url, String token, ListenerEvents events) throws IOException {
+        return join(url, token, ListenerOptions.DEFAULT, events);
+    }
+
+    public static Listener join(String url, String token, ListenerOptions options, ListenerEvents events)
+            throws IOException {
+        Relay relay = Relay.resolve(url);
+        return new Listener(
+                new ClientLoop<>("stagecast-listener", env -> new ListenerMachine(env, relay, token, options, events)));
+    }
+
+    public ListenerStats stats() {
+        return loop.ask(ListenerMachine::stats);
+    }
+
+    /** Keep it, and pass it to {@link ListenerOptions#resuming}, to get back in after the token has expired. */
+    public byte[] receipt() {
+        return loop.ask(ListenerMachine::receipt);
+    }
+
+    @Override
+    public void close() {
+        loop.stopAfter(() -> loop.machine().leave());
+    }
+}

@@ -1,0 +1,106 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches a listener's server against its standby. At the first doubt it has the standby cover, which is cheap and moves
+ * nothing. The seat follows only when the standby has kept delivering while the server has not, so a blip on the
+ * listener's own link, or a fault that both servers share, moves nobody.
+ */
+final class Failover {
+    private static final long TAKE_OVER_AFTER_NS = 500 * Timing.MS;
+
+    /** Longer than the moments for which a lagging server seems to have caught up. */
+    private static final long TRUST_AGAIN_AFTER_NS = 200 * Timing.MS;
+
+    private static final long COVER_AGAIN_NS = 25 * Timing.MS;
+    private static final long RENEW_COVER_NS = Request.COVER_MS * Timing.MS * 2 / 5;
+
+    private Mark owed = Mark.NONE;
+    private long owedByNs;
+    private boolean inDoubt;
+    private long soundAgainNs;
+    private long coverAtNs;
+    private long coverAgainNs;
+
+    /** Whether the standby is being asked to cover. */
+    boolean isInDoubt() {
+        return inDoubt;
+    }
+
+    /** The standby has this frame, so the server has a moment to show it too. */
+    void onShownByStandby(Mark place, Line server, long nowNs) {
+        if (place.isAfter(server.newest) && !owed.isAfter(server.newest)) {
+            owed = place;
+            owedByNs = nowNs + server.holdNs() + server.slackNs();
+        }
+    }
+
+    boolean isSound(@Nullable Line server, long nowNs) {
+        return server != null && server.isSound(nowNs) && (nowNs < owedByNs || !owed.isAfter(server.newest));
+    }
+
+    /** Asks again at once, of a standby that is new or has just learnt our address. */
+    void coverAfresh() {
+        coverAtNs = 0;
+        coverAgainNs = COVER_AGAIN_NS;
+    }
+
+    /** Starts again with a new server. */
+    void reset() {
+        owed = Mark.NONE;
+        inDoubt = false;
+    }
+
+    boolean shouldTakeOver(@Nullable Line server, Line standby, boolean moving, long nowNs) {
+        return inDoubt
+                && standby.isSound(nowNs)
+                && (server == null
+                        || moving
+                        || (!isSound(server, nowNs) && nowNs - standby.soundSinceNs() >= TAKE_OVER_AFTER_NS));
+    }
+
+    /** Starts, renews or ends the cover, and returns when to call again. */
+    long onTick(@Nullable Line server, @Nullable Line standby, Mark mark, boolean moving, long nowNs) {
+        long dueNs = Long.MAX_VALUE;
+        if (server == null || moving || !isSound(server, nowNs)) {
+            soundAgainNs = 0;
+            doubt(server, nowNs);
+        } else {
+            soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
+            dueNs = Math.min(server.promisedByNs(), owed.isAfter(server.newest) ? owedByNs : Long.MAX_VALUE);
+            if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
+                inDoubt = false;
+                if (standby != null) {
+                    standby.send(new Request.Rest());
+                }
+            }
+            return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
+        }
+        return standby == null || !standby.hasSaidHello() ? dueNs : cover(standby, mark, nowNs);
+    }
+
+    private void doubt(@Nullable Line server, long nowNs) {
+        if (!inDoubt) {
+            inDoubt = true;
+            coverAfresh();
+        }
+        if (server != null && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
+            // If it is our address that has changed, or our seat that has ended, a ping finds that out.
+            server.pingBy(server.heardNs() + server.slackNs());
+        }
+    }
+
+    private long cover(Line standby, Mark mark, long nowNs) {
+        boolean answered = nowNs < standby.promisedByNs();
+        if (nowNs >= coverAtNs + (answered && coverAtNs != 0 ? RENEW_COVER_NS : 0)) {
+            standby.send(new Request.Cover(mark));
+            coverAgainNs = answered ? COVER_AGAIN_NS : Math.min(coverAgainNs * 5 / 4, RENEW_COVER_NS);
+            coverAtNs = nowNs + Math.max(coverAgainNs, standby.rttNs() / 3);
+        }
+        return answered ? Math.min(standby.promisedByNs(), coverAtNs + RENEW_COVER_NS) : coverAtNs;
+    }
+}

@@ -1,0 +1,172 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.AudioCipher;
+import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last gate for order, copies, fencing and age, across every server that a listener ever uses. A frame behind a
+ * hole waits here while the missing ones can still be fetched in time.
+ */
+final class Gate {
+    private static final ThreadLocal<AudioCipher> CIPHER = ThreadLocal.withInitial(AudioCipher::new);
+
+    /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
+    private static final long REORDER_NS = 30 * Timing.MS;
+
+    /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
+    private static final long SPARE_NS = 30 * Timing.MS;
+
+    private static final long FIRST_ASK_NS = 4 * Timing.MS;
+    private static final long SHORTEST_ASK_AGAIN_NS = 25 * Timing.MS;
+    private static final long REPEATS_FOR_NS = 60 * Timing.SECOND;
+
+    private final Env env;
+    private final Sequencer sequencer = new Sequencer();
+    private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
+    private long askAtNs = Long.MAX_VALUE;
+    private boolean askedBefore;
+    private long repeatsUntilNs;
+    private @Nullable Frame last;
+    private long lastPlayedNs;
+    private long played;
+    private long lost;
+    private long late;
+    private long repaired;
+    private long datagrams;
+    private long longestGapNs;
+
+    Gate(Env env) {
+        this.env = env;
+    }
+
+    Mark mark() {
+        return sequencer.mark();
+    }
+
+    /** Whether the link loses datagrams and is too long to count on asking for them. */
+    boolean wantsRepeats(long nowNs) {
+        return nowNs < repeatsUntilNs;
+    }
+
+    /** Takes an audio datagram whose type and session have been read. {@link #next} gives its frames. */
+    void onAudio(Line from, AudioKeys keys, Reader datagram, long nowNs) {
+        AudioCipher cipher = CIPHER.get();
+        Reader body = cipher.open(keys, datagram);
+        if (body == null) {
+            env.counters().dropped("forged_audio").increment();
+            return;
+        }
+        AudioHead head = AudioHead.read(body);
+        long stampUs = cipher.stampUs();
+        long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
+        boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
+        boolean missedOne =
+                head.previous().isAfter(from.newest) && head.previous().isAfter(mark());
+        if (body.remaining() > 0) {
+            datagrams++;
+            inTime = offerAll(from, head.previous(), missedOne, body, nowNs);
+        } else if (inTime && head.previous().isAfter(from.newest)) {
+            from.newest = head.previous();
+            announced = missedOne && played > 0 ? head.previous() : announced;
+        }
+        if (inTime) {
+            from.onAudio(head, stampUs, nowNs);
+        }
+    }
+
+    /** The next frame whose turn has come, or null. Pass it to {@link #admits} just before it is played. */
+    @Nullable
+    Frame next(long nowNs) {
+        return sequencer.poll(nowNs);
+    }
+
+    /** The last look at the clock. */
+    boolean admits(Frame frame, long nowNs) {
+        if (frame.isTooOld(nowNs)) {
+            late++;
+            return false;
+        }
+        if (last != null && last.grant() == frame.grant() && !frame.startsTake()) {
+            long skipped = frame.sequence() - last.sequence() - 1;
+            long betweenNs = frame.captureNs() - last.captureNs();
+            // A new take's first frame may itself be lost, and then the sequence jumps further than time allows.
+            lost += Math.min(skipped, Math.max(0, betweenNs / Math.max(1, frame.durationUs() * 1000L)));
+            long silenceNs = Math.max(0, betweenNs - (skipped + 1) * frame.durationUs() * 1000L);
+            longestGapNs = Math.max(longestGapNs, nowNs - lastPlayedNs - Math.min(silenceNs, betweenNs));
+        }
+        last = frame;
+        lastPlayedNs = nowNs;
+        played++;
+        return true;
+    }
+
+    /** The capture times of waiting frames mean nothing after the clock has stood still. */
+    void onSleep() {
+        sequencer.dropWaiting();
+    }
+
+    boolean isWhole() {
+        return sequencer.dueNs() == Long.MAX_VALUE && askAtNs == Long.MAX_VALUE && !announced.isAfter(mark());
+    }
+
+    /** Asks for what is missing: first the server, then its standby as well. Returns when to call again. */
+    long repair(@Nullable Line server, @Nullable Line standby, long nowNs) {
+        Mark upTo = sequencer.behindLastHole();
+        upTo = upTo == null && announced.isAfter(mark()) ? announced : upTo;
+        if (upTo == null || server == null) {
+            askAtNs = Long.MAX_VALUE;
+            askedBefore = false;
+        } else if (askAtNs == Long.MAX_VALUE) {
+            askAtNs = nowNs + FIRST_ASK_NS;
+        } else if (nowNs >= askAtNs) {
+            server.send(new Request.Resend(mark(), upTo));
+            if (askedBefore && standby != null) {
+                standby.send(new Request.Resend(mark(), upTo));
+            }
+            announced = askedBefore ? Mark.NONE : announced;
+            askedBefore = true;
+            askAtNs = nowNs + Math.max(SHORTEST_ASK_AGAIN_NS, server.rttNs() / 2);
+        }
+        return Math.min(askAtNs, sequencer.dueNs());
+    }
+
+    ListenerStats stats(int switches, long rttNs) {
+        long ageNs = last == null ? 0 : lastPlayedNs - last.captureNs();
+        return new ListenerStats(played, lost, late, repaired, datagrams, switches, rttNs, ageNs, longestGapNs);
+    }
+
+    /** Says whether the last of the frames was in time. */
+    private boolean offerAll(Line from, Mark first, boolean missedOne, Reader body, long nowNs) {
+        Mark previous = first;
+        boolean inTime = false;
+        while (body.remaining() > 0) {
+            Frame frame = Frame.read(body, from.clock, nowNs);
+            Mark place = Mark.of(frame);
+            boolean news = place.isAfter(from.newest);
+            inTime = !frame.isTooOld(nowNs);
+            if (inTime) {
+                long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
+                long waitNs = leftNs > from.rttNs() ? leftNs : Math.min(leftNs, REORDER_NS);
+                Sequencer.Verdict verdict = sequencer.offer(frame, previous, nowNs + waitNs);
+                repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
+                if (missedOne && played > 0 && leftNs < 2 * from.rttNs()) {
+                    repeatsUntilNs = nowNs + REPEATS_FOR_NS;
+                }
+                from.newest = news ? place : from.newest;
+            } else if (news) {
+                late++;
+            }
+            previous = inTime ? place : Mark.NONE;
+        }
+        return inTime;
+    }
+}

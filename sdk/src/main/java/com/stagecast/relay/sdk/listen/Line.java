@@ -1,0 +1,247 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Certificate;
+import com.stagecast.relay.protocol.secure.Dialer;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A listener's session with one voice server, from the first probe on, and what that server has shown of itself. */
+final class Line {
+    /** Twice in a lease, and far inside the 30 s after which a NAT may forget the path. */
+    private static final long PING_INTERVAL_NS = 3 * Timing.SECOND;
+
+    private static final long PING_AGAIN_NS = 60 * Timing.MS;
+    private static final long LONGEST_PING_AGAIN_NS = 400 * Timing.MS;
+
+    /** On a link of up to 20 ms: a 35 ms promise, this, and a round trip to the standby come to 80 ms. */
+    private static final long NEAR_SLACK_NS = 25 * Timing.MS;
+
+    private static final long NEAR_RTT_NS = 20 * Timing.MS;
+    private static final long LONGEST_SLACK_NS = 115 * Timing.MS;
+
+    final long id;
+    final Address address;
+    final long dialedNs;
+    final PeerClock clock = new PeerClock();
+
+    /** The last frame that this server has sent or announced. */
+    Mark newest = Mark.NONE;
+
+    private final Env env;
+    private String server;
+    private String cell = "";
+    private @Nullable Dialer dialer;
+    private @Nullable Session session;
+    private @Nullable AudioKeys keys;
+    private long helloNs;
+    private long heardNs;
+    private long pingAtNs;
+    private long pingAgainNs = PING_AGAIN_NS;
+    private long unansweredSinceNs;
+    private long lastRttNs;
+    private long rttNs;
+    private long stampUs;
+    private long promisedByNs;
+    private long soundSinceNs;
+    private long holdNs;
+    private boolean feedAlive = true;
+
+    /** Dials a voice server of the cluster: the named one, or whichever has the address if the name is empty. */
+    Line(Env env, Trust trust, Address address, String server, Dialer.Greeting greeting) {
+        this.env = env;
+        this.address = address;
+        this.server = server;
+        Dialer call = new Dialer(
+                env,
+                trust,
+                address,
+                peer -> peer.roles().contains(Role.VOICE) && (server.isEmpty() || server.equals(peer.node())),
+                greeting);
+        dialer = call;
+        id = call.id();
+        dialedNs = call.startedNs();
+        heardNs = dialedNs;
+    }
+
+    String server() {
+        return server;
+    }
+
+    String cell() {
+        return cell;
+    }
+
+    /** Null until the server has welcomed us. */
+    @Nullable
+    AudioKeys keys() {
+        return keys;
+    }
+
+    boolean hasSaidHello() {
+        return session != null;
+    }
+
+    /** How long the server asked us to stay away, or 0. */
+    long busyForNs() {
+        return dialer == null ? 0 : dialer.busyForNs();
+    }
+
+    long heardNs() {
+        return heardNs;
+    }
+
+    long rttNs() {
+        return rttNs;
+    }
+
+    /** How long the server may keep a frame back to bundle it. */
+    long holdNs() {
+        return holdNs;
+    }
+
+    /** How much later than promised a datagram may come before anything is made of it. */
+    long slackNs() {
+        return Math.min(LONGEST_SLACK_NS, NEAR_SLACK_NS + Math.max(0, rttNs - NEAR_RTT_NS) / 2);
+    }
+
+    /** Whether a frame would reach us from this server now, as far as can be told. */
+    boolean isSound(long nowNs) {
+        return feedAlive && nowNs < promisedByNs;
+    }
+
+    /** Whether it keeps its promises, and says that it has no feed. */
+    boolean isUnfed(long nowNs) {
+        return !feedAlive && nowNs < promisedByNs;
+    }
+
+    boolean hasSentAudio() {
+        return stampUs != 0;
+    }
+
+    long promisedByNs() {
+        return promisedByNs;
+    }
+
+    long soundSinceNs() {
+        return soundSinceNs;
+    }
+
+    /** For how long a handshake or a ping has gone unanswered. */
+    long unansweredNs(long nowNs) {
+        long sinceNs = keys == null ? heardNs : unansweredSinceNs;
+        return sinceNs == 0 ? 0 : nowNs - sinceNs;
+    }
+
+    void onHandshake(int type, Reader in) {
+        if (dialer != null) {
+            dialer.onDatagram(type, in);
+            Certificate peer = dialer.peer();
+            if (session == null && peer != null) {
+                session = dialer.session();
+                server = peer.node();
+                cell = peer.cell();
+                helloNs = env.nowNs();
+                heardNs = helloNs;
+                rttNs = helloNs - dialedNs;
+                lastRttNs = rttNs;
+            }
+        }
+    }
+
+    /** Null if the datagram is forged, or a copy. */
+    @Nullable
+    Reply open(Reader sealed, long nowNs) {
+        Reader message = session == null ? null : session.open(sealed);
+        if (message == null) {
+            return null;
+        }
+        heardNs = nowNs;
+        return Reply.read(message);
+    }
+
+    void onWelcome(Reply.Welcome welcome, long nowNs) {
+        dialer = null;
+        keys = welcome.keys();
+        clock.onAnswer(helloNs, welcome.helloUs(), nowNs);
+        if (welcome.joined() != null) {
+            promisedByNs = nowNs + slackNs(); // a first beacon is right behind
+        }
+    }
+
+    void onPong(Reply.Pong pong, long nowNs) {
+        long askedNs = Math.min(pong.askedUs(), nowNs / 1000) * 1000;
+        clock.onAnswer(askedNs, pong.serverUs(), nowNs);
+        // The lesser of two samples follows a change of network, but not one stall.
+        rttNs = Math.min(nowNs - askedNs, lastRttNs);
+        lastRttNs = nowNs - askedNs;
+        if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs - 1000 && clock.isKnown()) {
+            unansweredSinceNs = 0;
+            pingAgainNs = PING_AGAIN_NS;
+            // Listeners who joined together drift apart.
+            pingAtNs = askedNs + PING_INTERVAL_NS - Math.floorMod(id + askedNs / 1000, 1024) * Timing.MS / 2;
+        }
+    }
+
+    /** Notes an audio datagram that is in time. One that was overtaken or replayed says nothing of the present. */
+    void onAudio(AudioHead head, long datagramStampUs, long nowNs) {
+        heardNs = nowNs;
+        if (datagramStampUs > stampUs) {
+            soundSinceNs = isSound(nowNs) ? soundSinceNs : nowNs;
+            stampUs = datagramStampUs;
+            feedAlive = head.feedAlive();
+            holdNs = head.holdMs() * Timing.MS;
+            promisedByNs = nowNs + head.nextMs() * Timing.MS + slackNs();
+        }
+    }
+
+    /** Has the next ping go by the given time, unless one is already being repeated. */
+    void pingBy(long atNs) {
+        if (unansweredSinceNs == 0) {
+            pingAtNs = Math.min(pingAtNs, atNs);
+        }
+    }
+
+    /** Pings at once, and takes no earlier ping's answer for this one's. */
+    void pingAfresh() {
+        unansweredSinceNs = 0;
+        pingAgainNs = PING_AGAIN_NS;
+        pingAtNs = 0;
+    }
+
+    boolean isPingDue(long nowNs) {
+        return keys != null && nowNs >= pingAtNs;
+    }
+
+    void ping(Request.Ping ping, long nowNs) {
+        send(ping);
+        unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
+        pingAtNs = nowNs + Math.min(rttNs + pingAgainNs, LONGEST_PING_AGAIN_NS);
+        pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
+    }
+
+    /** Repeats the handshake if it is due, and returns when that or a ping is next due. */
+    long onTick() {
+        return keys != null ? pingAtNs : Objects.requireNonNull(dialer).onTick();
+    }
+
+    /** Before the hello there is no session, and nothing goes. */
+    void send(Request request) {
+        if (session != null) {
+            session.send(env, request.write(new Writer()));
+        }
+    }
+}

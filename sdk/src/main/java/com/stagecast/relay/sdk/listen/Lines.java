@@ -1,0 +1,142 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/** A listener's sessions: with its server, with its standby, and for a moment with the server that it has just left. */
+final class Lines {
+    /** A server that was left for another may be ahead of it, so it plays on until the other has surely caught up. */
+    private static final long OVERLAP_NS = 600 * Timing.MS;
+
+    private static final long STANDBY_DEAD_AFTER_NS = 1500 * Timing.MS;
+    private static final long ASK_FOR_STANDBY_NS = 500 * Timing.MS;
+
+    private final Env env;
+    private @Nullable Line server;
+    private @Nullable Line standby;
+    private @Nullable Line former;
+    private long formerUntilNs;
+    private String failed = "";
+    private boolean askedForRepeats;
+
+    Lines(Env env) {
+        this.env = env;
+    }
+
+    @Nullable
+    Line server() {
+        return server;
+    }
+
+    @Nullable
+    Line standby() {
+        return standby;
+    }
+
+    @Nullable
+    Line find(long session) {
+        if (server != null && server.id == session) {
+            return server;
+        } else if (standby != null && standby.id == session) {
+            return standby;
+        }
+        return former != null && former.id == session ? former : null;
+    }
+
+    /** Makes a line the server. The listener has no standby until that names one. */
+    void sit(Line line, long nowNs) {
+        if (server != null) {
+            hangUp(former);
+            former = server;
+            formerUntilNs = nowNs + OVERLAP_NS;
+            failed = server.server();
+        }
+        if (standby != line) {
+            hangUp(standby);
+        }
+        standby = null;
+        server = line;
+        line.pingAfresh();
+    }
+
+    void standBy(@Nullable Line line) {
+        hangUp(standby);
+        standby = line;
+    }
+
+    /** Forgets a line that its server has ended, or that no longer answers. */
+    void drop(Line line, long nowNs) {
+        if (line == server) {
+            server = null;
+        } else if (line == former) {
+            former = null;
+        } else if (line == standby) {
+            standby = null;
+            failed = line.server();
+            if (server != null) {
+                server.pingBy(nowNs + env.random().nextLong(ASK_FOR_STANDBY_NS));
+            }
+        }
+    }
+
+    /** Voids what is known of every server's clock, and asks again. */
+    void onSleep(long nowNs) {
+        for (Line line : new Line[] {server, standby, former}) {
+            if (line != null) {
+                line.clock.forget(nowNs);
+                line.pingAfresh();
+            }
+        }
+    }
+
+    void hangUpAll() {
+        hangUp(server);
+        hangUp(standby);
+        hangUp(former);
+        server = null;
+        standby = null;
+        former = null;
+    }
+
+    /** Renews the leases, and returns when to call again. */
+    long onTick(boolean wantsRepeats, long nowNs) {
+        if (former != null && nowNs >= formerUntilNs) {
+            hangUp(former);
+            former = null;
+        }
+        if (standby != null && (standby.busyForNs() > 0 || standby.unansweredNs(nowNs) >= STANDBY_DEAD_AFTER_NS)) {
+            hangUp(standby);
+            drop(standby, nowNs);
+        }
+        if (server != null && nowNs - server.heardNs() >= Request.LEASE_MS * Timing.MS) {
+            drop(server, nowNs);
+        }
+        if (server != null && wantsRepeats != askedForRepeats) {
+            askedForRepeats = wantsRepeats;
+            server.pingAfresh();
+        }
+        long dueNs = former == null ? Long.MAX_VALUE : formerUntilNs;
+        if (server != null) {
+            if (server.isPingDue(nowNs)) {
+                String name = standby == null ? "" : standby.server();
+                server.ping(new Request.Ping(nowNs / 1000, true, wantsRepeats, name, failed), nowNs);
+            }
+            dueNs = Math.min(dueNs, server.onTick());
+        }
+        if (standby != null) {
+            if (standby.isPingDue(nowNs)) {
+                standby.ping(new Request.Ping(nowNs / 1000, false, wantsRepeats, "", ""), nowNs);
+            }
+            dueNs = Math.min(dueNs, standby.onTick());
+        }
+        return dueNs;
+    }
+
+    private static void hangUp(@Nullable Line line) {
+        if (line != null) {
+            line.send(new Request.Leave());
+        }
+    }
+}

@@ -1,0 +1,350 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.time.SleepWatch;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One listener. It joins the room that its token names, plays each frame once, in order and in time, and keeps itself
+ * hearing through whatever fails, until it leaves or is turned away for good. Call it only on the thread that runs it.
+ */
+public final class ListenerMachine implements Machine {
+    /** Within this, a failover is not worth telling the application about. */
+    private static final long RECONNECTING_AFTER_NS = 400 * Timing.MS;
+
+    private static final long SEARCH_WITHOUT_STANDBY_NS = 100 * Timing.MS;
+    private static final long SEARCH_DESPITE_STANDBY_NS = 300 * Timing.MS;
+
+    /** A cell that answers but delivers nothing is left after this and up to a second more, which scatters its crowd. */
+    private static final long LEAVE_CELL_AFTER_NS = 1500 * Timing.MS;
+
+    private static final long ANSWERED_LATELY_NS = 700 * Timing.MS;
+    private static final long MOVE_FOR_NS = 5 * Timing.SECOND;
+    private static final long LOOK_AGAIN_NS = 50 * Timing.MS;
+
+    private final Env env;
+    private final ListenerEvents events;
+    private final SleepWatch sleepWatch;
+    private final Gate gate;
+    private final Lines lines;
+    private final Search search;
+    private final Failover failover = new Failover();
+    private ListenerState state = ListenerState.JOINING;
+    private Cause cause = Cause.NONE;
+    private @Nullable Seating seating;
+    private int switches;
+    private long silentSinceNs;
+    private long moveUntilNs;
+    private boolean leavingCell;
+    private long dueNs;
+
+    /** Throws {@link IllegalArgumentException}, with the cause, if the token is no JWT for a room or is too long. */
+    public ListenerMachine(Env env, Relay relay, String token, ListenerOptions options, ListenerEvents events) {
+        this.env = env;
+        this.events = events;
+        sleepWatch = new SleepWatch(env);
+        gate = new Gate(env);
+        lines = new Lines(env);
+        search = new Search(env, relay, token, options, this::onSetback);
+    }
+
+    public ListenerState state() {
+        return state;
+    }
+
+    public Cause cause() {
+        return cause;
+    }
+
+    /** Where it sits or last sat, or null before its first join is acknowledged. */
+    public @Nullable Seating seating() {
+        return seating;
+    }
+
+    /** The name of its standby, or null while it has no session with one. */
+    public @Nullable String standby() {
+        Line standby = lines.standby();
+        return standby == null || standby.keys() == null ? null : standby.server();
+    }
+
+    /** Lets a later listener resume with this token even after it expires. Empty before the first join. */
+    public byte[] receipt() {
+        return search.receipt();
+    }
+
+    public ListenerStats stats() {
+        Line server = lines.server();
+        return gate.stats(switches, server == null ? 0 : server.rttNs());
+    }
+
+    /** Moves to a cell, or to another if that has no seat. It connects before it disconnects. */
+    public void moveTo(String cell) {
+        if (seating == null || !seating.cell().equals(cell)) {
+            search.prefer(cell);
+            startMove(true, env.nowNs());
+        }
+    }
+
+    /** Says goodbye, so that the seat is free at once. */
+    public void leave() {
+        end(Cause.LEFT);
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader in) {
+        try {
+            int type = in.u8();
+            long id = in.u64();
+            Line line = lines.find(id);
+            if (type == Datagram.AUDIO && line != null) {
+                onAudio(line, in);
+                return;
+            }
+            Line dialled = search.line();
+            line = dialled != null && dialled.id == id ? dialled : line;
+            dueNs = 0;
+            if (type == Datagram.ROUTE) {
+                search.onRoute(type, id, in);
+            } else if (line == null) {
+                env.counters().dropped("unknown_session").increment();
+            } else if (type == Datagram.SEALED) {
+                onSealed(line, in);
+            } else {
+                line.onHandshake(type, in);
+            }
+        } catch (MalformedException e) {
+            env.counters().dropped("malformed").increment();
+        }
+    }
+
+    @Override
+    public long onTick() {
+        long nowNs = env.nowNs();
+        if (nowNs >= dueNs && state != ListenerState.ENDED) {
+            dueNs = Long.MAX_VALUE;
+            play(nowNs);
+            long nextNs = state == ListenerState.ENDED ? Long.MAX_VALUE : tend(env.nowNs());
+            dueNs = Math.min(dueNs, nextNs); // a callback may have asked for something meanwhile
+        }
+        return state == ListenerState.ENDED ? Long.MAX_VALUE : dueNs;
+    }
+
+    private void onAudio(Line line, Reader in) {
+        AudioKeys keys = line.keys();
+        if (keys == null || !line.clock.isKnown()) {
+            return; // its frames' age cannot be told yet, and they will be asked for again
+        }
+        long nowNs = env.nowNs();
+        gate.onAudio(line, keys, in, nowNs);
+        Line server = lines.server();
+        if (server != null && line == lines.standby()) {
+            failover.onShownByStandby(line.newest, server, nowNs);
+        }
+        play(nowNs);
+        boolean usual = line == server && silentSinceNs == 0 && !failover.isInDoubt() && gate.isWhole();
+        dueNs = usual && line.isSound(nowNs) ? Math.min(dueNs, line.promisedByNs()) : 0;
+    }
+
+    private void play(long sinceNs) {
+        for (Frame frame = gate.next(sinceNs); frame != null; frame = gate.next(sinceNs)) {
+            if (state == ListenerState.ENDED || hasSlept()) {
+                return;
+            }
+            if (gate.admits(frame, env.nowNs())) {
+                events.onFrame(frame);
+            }
+        }
+    }
+
+    private boolean hasSlept() {
+        if (!sleepWatch.mayHaveSlept()) {
+            return false;
+        }
+        gate.onSleep();
+        lines.onSleep(env.nowNs());
+        Line dialled = search.line();
+        if (dialled != null) {
+            dialled.clock.forget(env.nowNs());
+        }
+        dueNs = 0;
+        return true;
+    }
+
+    private void onSealed(Line line, Reader in) {
+        hasSlept();
+        long nowNs = env.nowNs();
+        Reply reply = line.open(in, nowNs);
+        if (reply == null) {
+            env.counters().dropped("forged_or_replayed").increment();
+        } else if (reply instanceof Reply.Pong pong) {
+            onPong(line, pong, nowNs);
+        } else if (reply instanceof Reply.Welcome welcome && line.keys() == null) {
+            onWelcome(line, welcome, nowNs);
+        } else if (reply instanceof Reply.Standby advice && line == lines.server()) {
+            onAdvice(advice, nowNs);
+        } else if (reply instanceof Reply.Move move && line == lines.server()) {
+            startMove(move.leaveCell(), nowNs);
+        } else if (reply instanceof Reply.Challenge challenge) {
+            line.send(new Request.Proof(challenge.nonce()));
+            failover.coverAfresh();
+        } else if (reply instanceof Reply.End end) {
+            onEnd(line, end, nowNs);
+        }
+    }
+
+    private void onWelcome(Line line, Reply.Welcome welcome, long nowNs) {
+        line.onWelcome(welcome, nowNs);
+        failover.coverAfresh();
+        if (line != search.line()) {
+            return;
+        }
+        Reply.Joined joined = welcome.joined();
+        search.onWelcome(line, joined);
+        if (joined == null) {
+            lines.standBy(line);
+        } else {
+            sit(line, joined.generation(), nowNs);
+            onAdvice(welcome.standby(), nowNs);
+        }
+    }
+
+    private void onPong(Line line, Reply.Pong pong, long nowNs) {
+        line.onPong(pong, nowNs);
+        Line server = lines.server();
+        if (line == server) {
+            onAdvice(pong.standby(), nowNs);
+        } else if (server != null && line == lines.standby()) {
+            failover.onShownByStandby(pong.newest(), server, nowNs);
+        }
+    }
+
+    private void onAdvice(Reply.@Nullable Standby advice, long nowNs) {
+        Line standby = lines.standby();
+        if (advice == null || lines.server() == null || (standby != null && standby.isSound(nowNs))) {
+            return;
+        }
+        // Advice that was sent twice must not break off the handshake that it started.
+        if (standby == null || !standby.server().equals(advice.name()) || nowNs - standby.dialedNs > Timing.SECOND) {
+            lines.standBy(search.dial(advice));
+            failover.coverAfresh();
+        }
+    }
+
+    private void onEnd(Line line, Reply.End end, long nowNs) {
+        Reason reason = end.reason();
+        if (line == search.line()) {
+            search.onRefused(reason, end.retryMs() * Timing.MS, nowNs);
+            return;
+        }
+        boolean wasServer = line == lines.server();
+        lines.drop(line, nowNs);
+        boolean replaced = reason == Reason.REPLACED && !search.mayHaveJoined(nowNs);
+        if (wasServer && (replaced || reason == Reason.REMOVED || reason == Reason.ROOM_ENDED)) {
+            end(Cause.of(reason));
+        }
+    }
+
+    private void startMove(boolean leaveCell, long nowNs) {
+        leavingCell = leaveCell || (leavingCell && nowNs < moveUntilNs);
+        moveUntilNs = nowNs + MOVE_FOR_NS;
+        dueNs = 0;
+    }
+
+    private void sit(Line line, long generation, long nowNs) {
+        boolean newCell = seating == null || !seating.cell().equals(line.cell());
+        moveUntilNs = leavingCell && !newCell ? moveUntilNs : 0;
+        silentSinceNs = nowNs;
+        lines.sit(line, nowNs);
+        failover.reset();
+        switches += seating == null ? 0 : 1;
+        seating = new Seating(line.server(), line.cell(), generation);
+        events.onSeated(seating);
+    }
+
+    private long tend(long nowNs) {
+        boolean moving = nowNs < moveUntilNs;
+        boolean movingInCell = moving && !leavingCell;
+        Line standby = lines.standby();
+        if (standby != null
+                && seating != null
+                && failover.shouldTakeOver(lines.server(), standby, movingInCell, nowNs)) {
+            sit(standby, seating.generation(), nowNs);
+            return nowNs;
+        }
+        Line server = lines.server();
+        long nextNs = failover.onTick(server, standby, gate.mark(), movingInCell, nowNs);
+        nextNs = Math.min(nextNs, gate.repair(server, standby, nowNs));
+        nextNs = Math.min(nextNs, lines.onTick(gate.wantsRepeats(nowNs), nowNs));
+        boolean hears = (server != null && server.hasSentAudio() && failover.isSound(server, nowNs))
+                || (standby != null && failover.isInDoubt() && standby.isSound(nowNs));
+        silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
+        search.pursue(goal(moving, nowNs), server != null && answers(server, nowNs) ? server.address : null, nowNs);
+        nextNs = Math.min(nextNs, search.onTick(nowNs));
+        if (hears) {
+            search.onSound();
+            show(ListenerState.LISTENING, Cause.NONE);
+        } else if (state == ListenerState.LISTENING && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
+            show(ListenerState.RECONNECTING, answers(server, nowNs) ? Cause.NO_FEED : Cause.SERVER_LOST);
+        }
+        return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
+    }
+
+    private Search.Goal goal(boolean moving, long nowNs) {
+        Line server = lines.server();
+        Line standby = lines.standby();
+        long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs;
+        boolean cellAnswers = answers(standby, nowNs) || (server != null && server.isUnfed(nowNs));
+        if (seating == null) {
+            return Search.Goal.ANY_SERVER;
+        } else if (moving && leavingCell && server != null) {
+            return Search.Goal.ANOTHER_CELL;
+        } else if (cellAnswers) {
+            long scatterNs = Math.floorMod(seating.generation(), 1000) * Timing.MS;
+            return silentNs >= LEAVE_CELL_AFTER_NS + scatterNs ? Search.Goal.ANOTHER_CELL : Search.Goal.NONE;
+        } else if (standby != null) {
+            return silentNs >= SEARCH_DESPITE_STANDBY_NS + standby.rttNs() ? Search.Goal.ANY_SERVER : Search.Goal.NONE;
+        }
+        return moving || server == null || silentNs >= SEARCH_WITHOUT_STANDBY_NS
+                ? Search.Goal.ANY_SERVER
+                : Search.Goal.NONE;
+    }
+
+    private static boolean answers(@Nullable Line line, long nowNs) {
+        return line != null && line.hasSaidHello() && nowNs - line.heardNs() < ANSWERED_LATELY_NS;
+    }
+
+    private void onSetback(Cause why, boolean isFinal) {
+        if (isFinal && (state != ListenerState.LISTENING || silentSinceNs != 0)) {
+            end(why);
+        } else if (state == ListenerState.JOINING || state == ListenerState.RECONNECTING) {
+            cause = why;
+            events.onState(state, why);
+        }
+    }
+
+    private void end(Cause why) {
+        lines.hangUpAll();
+        search.stop();
+        show(ListenerState.ENDED, why);
+    }
+
+    private void show(ListenerState newState, Cause why) {
+        if (state != newState && state != ListenerState.ENDED) {
+            state = newState;
+            cause = why;
+            events.onState(state, cause);
+        }
+    }
+}

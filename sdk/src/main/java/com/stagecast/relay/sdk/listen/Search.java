@@ -1,0 +1,297 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Dialer;
+import com.stagecast.relay.protocol.secure.Ticket;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.locate.Locator;
+import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a server that will have a listener: by its ticket within its cell, and otherwise by its token and receipt. It
+ * dials one server at a time, and scatters its retries so that a crowd that was refused together comes back apart.
+ */
+final class Search implements Locator.Events {
+    private static final long OFFER_WAIT_NS = 350 * Timing.MS;
+
+    /** A server that is working on a join says so whenever the hello is repeated. */
+    private static final long ANSWER_WAIT_NS = 1200 * Timing.MS;
+
+    private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
+    private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
+
+    /** A room that has just been made may be news to a door. */
+    private static final long UNKNOWN_ROOM_PATIENCE_NS = 3 * Timing.SECOND;
+
+    /** A join with no answer is whole or absent by then. */
+    private static final long JOIN_SETTLES_NS = 10 * Timing.SECOND;
+
+    private final Env env;
+    private final Relay relay;
+    private final String token;
+    private final Locator locator;
+    private final BiConsumer<Cause, Boolean> onSetback;
+    private byte[] receipt;
+    private @Nullable Ticket ticket;
+    private String cell = "";
+    private String preferredCell;
+    private Goal goal = Goal.NONE;
+    private @Nullable Address skipped;
+    private List<Address> candidates = List.of();
+    private String candidateCell = "";
+    private @Nullable Line line;
+    private long askAtNs = Long.MAX_VALUE;
+    private long askedNs;
+    private long offerWaitNs;
+    private long mayHaveJoinedUntilNs;
+    private long unknownRoomSinceNs;
+    private int failures;
+    private boolean tokenDoubted;
+
+    enum Goal {
+        NONE,
+        /** In the listener's cell if it has one and that will do. */
+        ANY_SERVER,
+        ANOTHER_CELL
+    }
+
+    /** The callback takes each setback's cause, and whether it is final. */
+    Search(Env env, Relay relay, String token, ListenerOptions options, BiConsumer<Cause, Boolean> onSetback) {
+        this.env = env;
+        this.relay = relay;
+        this.token = token;
+        this.onSetback = onSetback;
+        receipt = options.receipt().clone();
+        preferredCell = options.preferredCell();
+        locator = new Locator(env, relay, TokenRoom.of(token), this);
+        JoinRequest.checkFits(token, receipt);
+    }
+
+    byte[] receipt() {
+        return receipt.clone();
+    }
+
+    /** The server that is being dialled. */
+    @Nullable
+    Line line() {
+        return line;
+    }
+
+    void prefer(String newCell) {
+        preferredCell = newCell;
+    }
+
+    /** Whether a join of our own, and not another device's, may be what has replaced our seat. */
+    boolean mayHaveJoined(long nowNs) {
+        return nowNs < mayHaveJoinedUntilNs;
+    }
+
+    /** Dials a server of the cell with the ticket. Null without one. */
+    @Nullable
+    Line dial(Reply.Standby standby) {
+        return ticket == null ? null : new Line(env, relay.trust(), standby.address(), standby.name(), greet(true));
+    }
+
+    /** Sets what to look for, and a server that will not do. A join whose hello has gone is seen through. */
+    void pursue(Goal newGoal, @Nullable Address notThis, long nowNs) {
+        skipped = notThis;
+        if (newGoal == goal || (line != null && line.hasSaidHello())) {
+            return;
+        }
+        failures = newGoal == Goal.NONE ? 0 : failures;
+        askAtNs = newGoal == Goal.NONE ? Long.MAX_VALUE : failures == 0 ? nowNs : nowNs + pauseNs(0);
+        goal = newGoal;
+        line = null;
+        locator.stop();
+    }
+
+    void stop() {
+        hangUp();
+        pursue(Goal.NONE, null, 0);
+    }
+
+    void onRoute(int type, long nonce, Reader in) {
+        locator.onDatagram(type, nonce, in);
+    }
+
+    /** The dialled server has welcomed us, and its line is now the caller's. */
+    void onWelcome(Line welcomed, Reply.@Nullable Joined joined) {
+        line = null;
+        goal = Goal.NONE;
+        failures++; // until the listener hears, which ends the search for good
+        if (joined != null) {
+            receipt = joined.receipt();
+            ticket = joined.ticket();
+            cell = welcomed.cell();
+            preferredCell = "";
+            mayHaveJoinedUntilNs = 0;
+            tokenDoubted = false;
+        }
+    }
+
+    /** The listener hears, so the next search starts without delay. */
+    void onSound() {
+        failures = goal == Goal.NONE ? 0 : failures;
+    }
+
+    void onRefused(Reason reason, long retryNs, long nowNs) {
+        boolean byTicket = usesTicket();
+        line = null;
+        switch (reason) {
+            case ROOM_ENDED, REMOVED, WRONG_ROLE -> onSetback.accept(Cause.of(reason), true);
+            case REPLACED -> {
+                ticket = byTicket ? null : ticket;
+                retry(Cause.REPLACED, 0, byTicket && !mayHaveJoined(nowNs));
+            }
+            case BAD_TOKEN, TOKEN_EXPIRED -> {
+                // One server's keys or clock may be wrong, so another is asked before the application is given up on.
+                locator.avoid(candidateCell);
+                boolean confirmed = tokenDoubted;
+                tokenDoubted = true;
+                retry(Cause.of(reason), 0, confirmed);
+            }
+            case NO_SUCH_ROOM -> retry(unknownRoomCause(), retryNs, isUnknownForGood(nowNs));
+            case UNAVAILABLE, WRONG_SERVER -> {
+                locator.avoid(candidateCell);
+                retry(Cause.of(reason), retryNs, false);
+            }
+            case OVERLOADED, DRAINING -> {
+                onSetback.accept(Cause.of(reason), false);
+                dialNext(retryNs);
+            }
+        }
+    }
+
+    long onTick(long nowNs) {
+        if (nowNs >= askAtNs) {
+            ask(nowNs);
+        }
+        if (line != null && line.busyForNs() > 0 && !line.hasSaidHello()) {
+            onRefused(Reason.OVERLOADED, line.busyForNs(), nowNs);
+        } else if (line != null && nowNs >= giveUpNs(line)) {
+            long busyForNs = line.busyForNs();
+            onSetback.accept(busyForNs > 0 ? Cause.OVERLOADED : Cause.UNREACHABLE, false);
+            hangUp();
+            dialNext(busyForNs);
+        }
+        long dueNs = Math.min(askAtNs, locator.onTick());
+        if (line == null) {
+            return dueNs;
+        }
+        if (line.hasSaidHello() && !usesTicket()) {
+            mayHaveJoinedUntilNs = nowNs + JOIN_SETTLES_NS;
+        }
+        return Math.min(dueNs, Math.min(line.onTick(), giveUpNs(line)));
+    }
+
+    @Override
+    public void onServers(String serversCell, List<Address> servers) {
+        unknownRoomSinceNs = 0;
+        candidateCell = serversCell;
+        boolean useless = goal == Goal.ANOTHER_CELL && serversCell.equals(cell);
+        candidates = useless
+                ? List.of()
+                : servers.stream().filter(server -> !server.equals(skipped)).toList();
+        offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, env.nowNs() - askedNs);
+        dialNext(0);
+    }
+
+    @Override
+    public void onDelayed(@Nullable Reason reason) {
+        if (reason == Reason.NO_SUCH_ROOM) {
+            onSetback.accept(unknownRoomCause(), isUnknownForGood(env.nowNs()));
+        } else {
+            onSetback.accept(reason == null ? Cause.UNREACHABLE : Cause.of(reason), false);
+        }
+        if (reason != null && ticket != null && goal == Goal.ANY_SERVER && !isTicketsTurn()) {
+            locator.stop(); // no cell takes joins, but ours may take the ticket
+            dialNext(0);
+        }
+    }
+
+    private void ask(long nowNs) {
+        askAtNs = Long.MAX_VALUE;
+        askedNs = nowNs;
+        candidates = List.of();
+        if (isTicketsTurn()) {
+            locator.avoid("");
+            locator.findServersForTicket(cell);
+            return;
+        }
+        if (!cell.isEmpty() && (goal == Goal.ANOTHER_CELL || ticket != null)) {
+            locator.avoid(cell);
+        }
+        locator.findServers(preferredCell);
+    }
+
+    /** The listener's own cell and the others take turns. */
+    private boolean isTicketsTurn() {
+        return ticket != null && goal == Goal.ANY_SERVER && failures % 2 == 0;
+    }
+
+    private boolean usesTicket() {
+        return ticket != null && candidateCell.equals(cell);
+    }
+
+    private void dialNext(long retryNs) {
+        if (goal == Goal.NONE) {
+            return;
+        }
+        if (candidates.isEmpty()) {
+            askAtNs = env.nowNs() + pauseNs(retryNs);
+            failures++;
+            return;
+        }
+        line = new Line(env, relay.trust(), candidates.get(0), "", greet(usesTicket()));
+        candidates = candidates.subList(1, candidates.size());
+    }
+
+    private void retry(Cause cause, long retryNs, boolean isFinal) {
+        onSetback.accept(cause, isFinal);
+        candidates = List.of();
+        dialNext(retryNs);
+    }
+
+    private Dialer.Greeting greet(boolean withTicket) {
+        return withTicket && ticket != null
+                ? Dialer.Greeting.withTicket(ticket, new byte[0])
+                : Dialer.Greeting.withToken(new JoinRequest(token, receipt).toBytes());
+    }
+
+    private long giveUpNs(Line dialled) {
+        return dialled.hasSaidHello()
+                ? Math.min(dialled.heardNs() + ANSWER_WAIT_NS, dialled.dialedNs + Acceptor.COOKIE_PERIOD_NS)
+                : dialled.dialedNs + offerWaitNs;
+    }
+
+    private long pauseNs(long atLeastNs) {
+        return atLeastNs + env.random().nextLong(Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8)));
+    }
+
+    private void hangUp() {
+        if (line != null) {
+            line.send(new Request.Leave());
+            line = null;
+        }
+    }
+
+    private Cause unknownRoomCause() {
+        return receipt.length > 0 ? Cause.ROOM_ENDED : Cause.NO_SUCH_ROOM;
+    }
+
+    private boolean isUnknownForGood(long nowNs) {
+        unknownRoomSinceNs = unknownRoomSinceNs == 0 ? nowNs : unknownRoomSinceNs;
+        return nowNs - unknownRoomSinceNs >= UNKNOWN_ROOM_PATIENCE_NS;
+    }
+}
