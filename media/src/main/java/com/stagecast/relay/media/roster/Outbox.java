@@ -106,6 +106,7 @@ final class Outbox {
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());
+            env.counters().get("directory_claims").set(told.size());
         }
         if (!unanswered.isEmpty() && now >= resendAtNs) {
             resendAtNs = now + RESEND_NS;
