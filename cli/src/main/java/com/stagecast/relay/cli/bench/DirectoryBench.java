@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.bench;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -124,13 +125,14 @@ public final class DirectoryBench implements Callable<Integer> {
         }
         awaitCommits(listeners / 2);
         if (killsLeader) {
-            members.remove(leader).destroyForcibly();
+            requireNonNull(members.remove(leader)).destroyForcibly();
         }
         awaitCommits(listeners - listeners / 2);
         double seconds = (System.nanoTime() - startNs) / 1e9;
 
-        await("the directory does not list each listener once", () -> members.keySet().stream()
-                .allMatch(member -> metric(member, "directory_listed") == listeners));
+        await(
+                "the directory does not list each listener once",
+                () -> members.keySet().stream().allMatch(member -> metric(member, "directory_listed") == listeners));
         await("replaced seats were not given up", () -> total("directory_claims") == listeners);
         System.out.printf(
                 Locale.ROOT,

@@ -14,8 +14,8 @@ import java.util.List;
  * synced makes the next one, so a lone join commits at once and a stampede in large entries.
  */
 final class Committer {
-    /** One on its way to the followers while another is being synced. */
-    private static final int MAX_IN_FLIGHT = 2;
+    /** Enough to keep the log busy while the members apply what came before. */
+    private static final int MAX_IN_FLIGHT = 8;
 
     /** No command is over 2 KiB, so an entry stays under 64. */
     private static final int FULL_ENTRY_BYTES = 62 << 10;

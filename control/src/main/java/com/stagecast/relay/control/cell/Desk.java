@@ -13,20 +13,23 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where the leader answers its cell's voice servers. It drops what it cannot take, since they ask again. */
 final class Desk {
-    /** Sent again with each answer to a heartbeat: 2,000 a second, on top of the first notices. */
+    /** How many notices go out again when the oldest has stood from one heartbeat to the next. */
     private static final int REMINDERS = 200;
 
     private final Env env;
     private final Directory directory;
     private final Committer committer;
     private final Set<Request> submitted = new HashSet<>();
+    private final Map<String, List<Seat.At>> oldestNotices = new HashMap<>();
     private final Writer out = new Writer();
 
     /** A batch, or with number 0 an opening under a nonce. */
@@ -68,7 +71,10 @@ final class Desk {
     private void onHeartbeat(Link server) {
         Tenure tenure = directory.tenure(server.node());
         send(server, new DirectoryMessage.Leading(tenure == null ? 0 : tenure.id()));
-        if (tenure != null) {
+        List<Seat.At> oldest = tenure == null ? List.of() : tenure.replaced(1);
+        if (tenure == null || oldest.isEmpty()) {
+            oldestNotices.remove(server.node());
+        } else if (oldest.equals(oldestNotices.put(server.node(), oldest))) {
             tellReplaced(server, tenure.replaced(REMINDERS));
         }
     }

@@ -104,7 +104,7 @@ public final class RoomServer implements Machine, CellRecords {
 
     @Override
     public long count(long room) {
-        return directory.listed(room).size();
+        return directory.listedCount(room);
     }
 
     @Override
@@ -116,16 +116,9 @@ public final class RoomServer implements Machine, CellRecords {
 
     @Override
     public List<Seat> listeners(long room, String after, int limit) {
-        // A stream would count the whole tail first.
-        List<Seat> page = new ArrayList<>();
-        for (Map.Entry<String, Assignment> next :
-                directory.listed(room).tailMap(after, false).entrySet()) {
-            if (page.size() >= limit) {
-                break;
-            }
-            page.add(seat(next.getKey(), next.getValue()));
-        }
-        return page;
+        return directory.page(room, after, limit).entrySet().stream()
+                .map(each -> seat(each.getKey(), each.getValue()))
+                .toList();
     }
 
     @Override

@@ -10,6 +10,10 @@ import java.util.List;
  * @param lapsedAtSweep how many sweeps had passed when it lost its last holder
  */
 public record Assignment(long generation, List<Tenure> holders, long lapsedAtSweep) {
+    public boolean isListed() {
+        return !holders.isEmpty();
+    }
+
     /** The server that claimed it last, or the empty name. */
     public String server() {
         return holders.isEmpty() ? "" : holders.getLast().server();

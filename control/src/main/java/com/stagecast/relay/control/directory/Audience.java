@@ -2,56 +2,101 @@ package com.stagecast.relay.control.directory;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The assignments of one room, by participant. */
 final class Audience {
-    final NavigableMap<String, Assignment> listed = new TreeMap<>();
+    private static final Comparator<Map.Entry<String, Assignment>> ORDER_ON_DISK =
+            Map.Entry.<String, Assignment>comparingByValue(Comparator.comparingLong(Assignment::lapsedAtSweep))
+                    .thenComparing(Map.Entry.comparingByKey());
+
+    private final Map<String, Assignment> assignments = new HashMap<>();
+
+    /** Only for paging. It is the costly part, and a listener who rejoins while still listed does not touch it. */
+    private final NavigableSet<String> listed = new TreeSet<>();
+
     private final SequencedMap<String, Assignment> lapsed = new LinkedHashMap<>(); // oldest first
 
     @Nullable
     Assignment get(String participant) {
-        Assignment assignment = listed.get(participant);
-        return assignment != null ? assignment : lapsed.get(participant);
+        return assignments.get(participant);
     }
 
     void put(String participant, Assignment assignment) {
-        lapsed.remove(participant);
-        if (assignment.holders().isEmpty()) {
+        Assignment before = assignments.put(participant, assignment);
+        if (!assignment.isListed()) {
             listed.remove(participant);
-            lapsed.put(participant, assignment);
-        } else {
-            listed.put(participant, assignment);
+            lapsed.putLast(participant, assignment);
+        } else if (before == null || !before.isListed()) {
+            lapsed.remove(participant);
+            listed.add(participant);
         }
     }
 
     int size() {
-        return listed.size() + lapsed.size();
+        return assignments.size();
+    }
+
+    int listedCount() {
+        return listed.size();
+    }
+
+    /** Listed participants in order, starting after a name. */
+    SequencedMap<String, Assignment> page(String after, int limit) {
+        SequencedMap<String, Assignment> page = new LinkedHashMap<>();
+        for (String next = listed.higher(after); next != null && page.size() < limit; next = listed.higher(next)) {
+            page.put(next, assignments.get(next));
+        }
+        return page;
+    }
+
+    /** In order, so that every member makes the same events of them. */
+    SequencedMap<String, Assignment> heldBy(Predicate<Tenure> holder) {
+        SequencedMap<String, Assignment> found = new TreeMap<>();
+        assignments.forEach((participant, assignment) -> {
+            if (assignment.holders().stream().anyMatch(holder)) {
+                found.put(participant, assignment);
+            }
+        });
+        return found;
     }
 
     /** Forgets the assignments that lapsed before a sweep, and says how many there were. */
     int forgetLapsedBefore(long sweep) {
         int before = lapsed.size();
         while (!lapsed.isEmpty() && lapsed.firstEntry().getValue().lapsedAtSweep() < sweep) {
-            lapsed.pollFirstEntry();
+            assignments.remove(lapsed.pollFirstEntry().getKey());
         }
         return before - lapsed.size();
     }
 
-    void write(Writer out) {
-        out.varint(size());
-        for (Map<String, Assignment> part : List.of(listed, lapsed)) {
-            part.forEach((participant, assignment) -> out.text(participant)
-                    .varint(assignment.generation())
-                    .list(assignment.holders(), (to, holder) -> to.varint(holder.id()))
-                    .varint(assignment.lapsedAtSweep()));
-        }
+    /** Takes every claim off its holder's count. */
+    void end() {
+        assignments.values().forEach(each -> each.holders().forEach(holder -> holder.claims--));
+    }
+
+    /** A copy that another thread may sort and write out, which takes many times longer than making it. */
+    Consumer<Writer> copy() {
+        List<Map.Entry<String, Assignment>> copy = new ArrayList<>(size());
+        assignments.forEach((participant, assignment) -> copy.add(Map.entry(participant, assignment)));
+        return out -> out.list(
+                copy.stream().sorted(ORDER_ON_DISK).toList(),
+                (to, each) -> to.text(each.getKey())
+                        .varint(each.getValue().generation())
+                        .list(each.getValue().holders(), (ids, holder) -> ids.varint(holder.id()))
+                        .varint(each.getValue().lapsedAtSweep()));
     }
 
     static Audience read(Reader in, Map<Long, Tenure> tenures) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,11 +77,15 @@ public final class Directory implements ReplicatedState {
         return Collections.unmodifiableSet(rooms.keySet());
     }
 
-    public NavigableMap<String, Assignment> listed(long room) {
+    /** A room's listed participants in order, starting after a name. */
+    public Map<String, Assignment> page(long room, String after, int limit) {
         Audience audience = rooms.get(room);
-        return audience == null
-                ? Collections.emptyNavigableMap()
-                : Collections.unmodifiableNavigableMap(audience.listed);
+        return audience == null ? Map.of() : audience.page(after, limit);
+    }
+
+    public int listedCount(long room) {
+        Audience audience = rooms.get(room);
+        return audience == null ? 0 : audience.listedCount();
     }
 
     public int listedCount() {
@@ -140,8 +145,13 @@ public final class Directory implements ReplicatedState {
         Writer out =
                 new Writer().u8(FORMAT).varint(lastTenure).varint(lastEvent).varint(sweeps);
         out.list(tenures.values(), (to, tenure) -> tenure.write(to));
-        out.list(rooms.entrySet(), (to, room) -> room.getValue().write(to.varint(room.getKey())));
-        return stream -> stream.write(out.array(), 0, out.length());
+        Map<Long, Consumer<Writer>> audiences = new TreeMap<>();
+        rooms.forEach((room, audience) -> audiences.put(room, audience.copy()));
+        return stream -> {
+            Writer whole = new Writer().raw(out.toBytes());
+            whole.list(audiences.entrySet(), (to, room) -> room.getValue().accept(to.varint(room.getKey())));
+            stream.write(whole.array(), 0, whole.length());
+        };
     }
 
     @Override
@@ -166,7 +176,7 @@ public final class Directory implements ReplicatedState {
             throw new IOException("cannot read the directory's snapshot: " + e.getMessage(), e);
         }
         assignments = rooms.values().stream().mapToInt(Audience::size).sum();
-        listed = rooms.values().stream().mapToInt(room -> room.listed.size()).sum();
+        listed = rooms.values().stream().mapToInt(Audience::listedCount).sum();
     }
 
     private static void checkFormat(Reader in) {
@@ -262,11 +272,8 @@ public final class Directory implements ReplicatedState {
     /** One pass over the cell for each death is cheaper than an index that every join must keep. */
     private void end(Predicate<Tenure> ended) {
         if (tenures.values().stream().anyMatch(tenure -> tenure.claims > 0 && ended.test(tenure))) {
-            rooms.forEach((room, audience) -> audience.listed.entrySet().stream()
-                    .filter(each -> each.getValue().holders().stream().anyMatch(ended))
-                    .map(each -> Map.entry(new Seat(room, each.getKey()), each.getValue()))
-                    .toList()
-                    .forEach(each -> release(each.getKey(), each.getValue(), ended)));
+            rooms.forEach((room, audience) -> audience.heldBy(ended)
+                    .forEach((participant, standing) -> release(new Seat(room, participant), standing, ended)));
         }
         tenures.values().removeIf(ended);
     }
@@ -274,9 +281,9 @@ public final class Directory implements ReplicatedState {
     private void endRoom(long room) {
         Audience audience = rooms.remove(room);
         if (audience != null) {
-            audience.listed.values().forEach(each -> each.holders().forEach(holder -> holder.claims--));
+            audience.end();
             assignments -= audience.size();
-            listed -= audience.listed.size();
+            listed -= audience.listedCount();
         }
     }
 

@@ -59,7 +59,7 @@ class DirectoryTest implements Directory.Watcher {
 
         claim("a", ANA.at(0));
         assertThat(directory.tenure("a").replaced(9)).isEmpty();
-        assertThat(directory.listed(ROOM)).containsOnlyKeys("ana");
+        assertThat(directory.page(ROOM, "", 99)).containsOnlyKeys("ana");
         assertThat(events).containsExactly("1 +ana20", "2 +ana30");
     }
 
@@ -92,7 +92,7 @@ class DirectoryTest implements Directory.Watcher {
         apply(directory, new Command.Batch("a", 1, 2, List.of(ANA.at(10))));
         apply(directory, new Command.Batch("b", 2, 1, List.of(BO.at(10))));
 
-        assertThat(directory.listed(ROOM)).isEmpty();
+        assertThat(directory.page(ROOM, "", 99)).isEmpty();
         assertThat(directory.assignment(ROOM, "ana").generation()).isEqualTo(10);
     }
 
@@ -133,7 +133,7 @@ class DirectoryTest implements Directory.Watcher {
             apply(copy, command);
 
             List<Assignment> listed = directory.rooms().stream()
-                    .flatMap(room -> directory.listed(room).values().stream())
+                    .flatMap(room -> directory.page(room, "", 99).values().stream())
                     .toList();
             assertThat(snapshot(copy)).isEqualTo(snapshot(directory));
             assertThat(copy.assignmentCount()).isEqualTo(directory.assignmentCount());
