@@ -10,6 +10,7 @@ import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
 import com.stagecast.relay.cli.cluster.UpCommand;
+import com.stagecast.relay.cli.drill.DrillCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -34,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DrillCommand.class,
             UpCommand.class,
             DownCommand.class,
             TokenCommand.class,

@@ -12,6 +12,8 @@ public sealed interface Draw {
 
     double next(RandomGenerator random);
 
+    double min();
+
     double max();
 
     /** Draws a number of seconds, and returns it in nanoseconds. */
@@ -35,6 +37,11 @@ public sealed interface Draw {
     /** Written {@code { median, p99, max }}. */
     record LogNormal(double median, double p99, double max) implements Draw {
         private static final double SIGMAS_AT_P99 = 2.3263;
+
+        @Override
+        public double min() {
+            return 0;
+        }
 
         @Override
         public double next(RandomGenerator random) {

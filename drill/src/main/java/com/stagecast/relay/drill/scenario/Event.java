@@ -38,10 +38,14 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
         ADD_CELL
     }
 
-    static Event read(Table in, Scale scale, List<RoomGroup> groups) {
+    public boolean isOverload() {
+        return action instanceof Arrive arrive && arrive.overload();
+    }
+
+    static Event read(Table in, Extent extent, List<RoomGroup> groups) {
         in.require("at_s", "do");
         Action action = switch (in.choice("do", Verb.REJOIN)) {
-            case REJOIN -> new Rejoin(in.whole("cell", 1, 1, scale.cells()) - 1, in.share("replace_servers"));
+            case REJOIN -> new Rejoin(in.whole("cell", 1, 1, extent.scale().cells()) - 1, in.share("replace_servers"));
             case ARRIVE -> {
                 in.require("listeners");
                 int listeners = in.whole("listeners", 0, 1, 50_000_000);
@@ -51,7 +55,7 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
             case MOVE -> new Move(rooms(in, "from", groups), rooms(in, "room", groups), in.number("share", 1, 1));
             case ADD_CELL -> new AddCell(in.secondsAsNs("serving_within_s"));
         };
-        if (in.secondsAsNs("at_s") >= scale.runNs()) {
+        if (in.secondsAsNs("at_s") >= extent.runNs()) {
             throw in.bad("at_s", "is not before the end of the run");
         }
         return new Event(in.secondsAsNs("at_s"), in.secondsAsNs("over_s"), in.secondsAsNs("rejoin_s"), action);

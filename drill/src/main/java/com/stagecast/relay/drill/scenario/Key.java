@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -53,8 +54,25 @@ public enum Key {
         return compareTo(HALF_JOINS) <= 0;
     }
 
+    /** Whether it is 0, rather than not measured, in a run where nothing of its kind happened. */
+    public boolean isCount() {
+        return isViolation()
+                || this == FRAMES_LOST_IN_FAULTS
+                || this == JOINS_REFUSED
+                || this == SEATED_EVICTED
+                || this == BYSTANDERS_MOVED;
+    }
+
     public boolean isLowerLimit() {
         return name().startsWith("DELIVERED") || this == SEATS_FILLED_UNDER_OVERLOAD || this == LISTENERS_PER_CORE;
+    }
+
+    /** The limits of {@code [pass]}. A violation fails a drill unless the scenario allows some in so many words. */
+    static Map<Key, Double> readPass(Table in) {
+        Map<Key, Double> limits = new EnumMap<>(Key.class);
+        Arrays.stream(values()).filter(Key::isViolation).forEach(key -> limits.put(key, 0.0));
+        limits.putAll(readLimits(in));
+        return Collections.unmodifiableMap(limits);
     }
 
     static Map<Key, Double> readLimits(Table in) {

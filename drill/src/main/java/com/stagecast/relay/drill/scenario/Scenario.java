@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.scenario;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.stagecast.relay.drill.rig.Scale;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,14 +28,15 @@ public record Scenario(
         String name,
         long seed,
         String about,
+        long runNs,
         Scale scale,
         List<RoomGroup> rooms,
         Link speakerLink,
         List<LinkShare> listenerLinks,
         Habits habits,
         List<Event> events,
-        List<Fault> faults,
-        Map<Key, Double> pass,
+        List<TimedFault> faults,
+        Map<Key, Double> limits,
         Map<Key, Double> goal) {
     /** The share of listeners who are on one kind of link. */
     public record LinkShare(Link link, double share) {}
@@ -83,7 +85,7 @@ public record Scenario(
         in.require("name", "scale", "rooms");
         long writtenSeed = in.wholeLong("seed", 1);
         long seed = chosenSeed == null ? writtenSeed : chosenSeed;
-        Scale scale = in.table("scale", Scale::read);
+        Extent extent = in.table("scale", Extent::read);
         Map<String, Link> links = in.table("link", all -> byName(all, Link::read));
         links.putIfAbsent(Link.PERFECT.name(), Link.PERFECT);
         Map<String, Talk> talks = in.table("talk", all -> byName(all, (_, table) -> Talk.read(table)));
@@ -95,19 +97,20 @@ public record Scenario(
                 in.text("name", ""),
                 seed,
                 in.text("about", ""),
-                scale,
+                extent.runNs(),
+                extent.scale(),
                 rooms,
                 named(in, "speaker_link", in.text("speaker_link", Link.PERFECT.name()), "link", links),
                 listenerLinks(in, links),
                 Habits.read(in),
-                in.tables("events", table -> Event.read(table, scale, rooms)).stream()
+                in.tables("events", table -> Event.read(table, extent, rooms)).stream()
                         .sorted(Comparator.comparingLong(Event::atNs))
                         .toList(),
-                in.tables("faults", table -> Fault.read(table, scale, rooms, random)).stream()
+                in.tables("faults", table -> TimedFault.read(table, extent.runNs(), rooms, random)).stream()
                         .flatMap(List::stream)
-                        .sorted(Comparator.comparingLong(Fault::atNs))
+                        .sorted(Comparator.comparingLong(TimedFault::atNs))
                         .toList(),
-                in.table("pass", Key::readLimits),
+                in.table("pass", Key::readPass),
                 in.table("goal", Key::readLimits));
     }
 

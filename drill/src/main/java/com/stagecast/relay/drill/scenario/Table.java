@@ -47,6 +47,10 @@ final class Table {
         return !get(key).isMissingNode();
     }
 
+    boolean isList(String key) {
+        return get(key).isArray();
+    }
+
     void require(String... keys) {
         for (String key : keys) {
             if (!has(key)) {

@@ -4,6 +4,9 @@ import com.stagecast.relay.protocol.wire.Frame;
 
 /** How a speaker talks: a frame every 20 ms for {@code spurtS}, then {@code pauseS} of silence, and so on. */
 public record Talk(Draw frameBytes, Silence silence, Draw spurtS, Draw pauseS) {
+    /** What the drill's stamp needs of a frame of speech. */
+    public static final int MIN_SPEECH_BYTES = 8;
+
     public static final Talk STEADY = new Talk(Draw.of(80), Silence.NONE, Draw.of(3), Draw.of(1));
 
     /** What is sent in a pause. */
@@ -17,7 +20,7 @@ public record Talk(Draw frameBytes, Silence silence, Draw spurtS, Draw pauseS) {
 
     static Talk read(Table in) {
         return new Talk(
-                in.draw("frame_bytes", STEADY.frameBytes, 3, Frame.MAX_PAYLOAD_BYTES),
+                in.draw("frame_bytes", STEADY.frameBytes, MIN_SPEECH_BYTES, Frame.MAX_PAYLOAD_BYTES),
                 in.choice("silence", Silence.NONE),
                 in.draw("spurt_s", STEADY.spurtS, 0.02, Table.MAX),
                 in.draw("pause_s", STEADY.pauseS, 0, Table.MAX));

@@ -1,0 +1,62 @@
+package com.stagecast.relay.cli.drill;
+
+import com.stagecast.relay.drill.judge.Judge;
+import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.rig.Rig;
+import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code stagecast drill}. */
+@Command(
+        name = "drill",
+        description = "Play a scenario against a cluster, inject its faults, and judge what the listeners heard.",
+        exitCodeListHeading = "Exit status:%n",
+        exitCodeList = {
+            "0:passed",
+            "1:a limit was broken",
+            "2:bad input",
+            "3:void: a fault missed, the load fell short, or a simulated client fell behind"
+        })
+public final class DrillCommand implements Callable<Integer> {
+    @Parameters(arity = "0..1", paramLabel = "FILE", description = "The scenario; see docs/drills.md.")
+    private @Nullable Path file;
+
+    @Option(names = "--sim", description = "Run the same roles in seeded virtual time, instead of as processes.")
+    private boolean simulated;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Use this seed instead of the scenario's.")
+    private @Nullable Long seed;
+
+    @Mixin
+    private ReportOptions output = new ReportOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        if (file == null) {
+            throw new IllegalArgumentException("name a scenario, such as scenarios/example.toml");
+        }
+        Scenario written = Scenario.read(file);
+        Scenario scenario = seed == null ? written : written.withSeed(seed);
+        output.check();
+        if (!simulated) {
+            throw new IllegalArgumentException("this build runs drills only with --sim");
+        }
+        try (Rig rig = new SimRig(scenario.scale(), scenario.seed())) {
+            return output.publish(play(scenario, rig));
+        }
+    }
+
+    static Report play(Scenario scenario, Rig rig) {
+        return Judge.judge(scenario, List.of(Player.play(scenario, rig, System.out::println)), 0);
+    }
+}

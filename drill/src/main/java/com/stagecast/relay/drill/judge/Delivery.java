@@ -1,0 +1,95 @@
+package com.stagecast.relay.drill.judge;
+
+import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.drill.record.CellTally;
+import com.stagecast.relay.drill.record.Histograms;
+import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.record.Tally.Sum;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** Judges how much arrived, how soon, and at what cost. */
+final class Delivery {
+    private static final String CROSSINGS = "broker.frames_sent_total";
+
+    private final Evidence evidence;
+    private final Tally tally;
+
+    private Delivery(Evidence evidence) {
+        this.evidence = evidence;
+        tally = evidence.tally;
+    }
+
+    static void judge(Evidence evidence) {
+        Delivery delivery = new Delivery(evidence);
+        delivery.judgeTimes();
+        delivery.judgeShares();
+        delivery.judgeCost();
+    }
+
+    static double latencyMs(Evidence evidence, CellTally cell, double percentile) {
+        return Histograms.millisAt(cell.latency, percentile) + evidence.clockErrorNs / 1e6;
+    }
+
+    private void judgeTimes() {
+        tally.cells.forEach((name, cell) -> {
+            if (cell.latency.getTotalCount() > 0) {
+                tally.measure(Key.LATENCY_P99_MS, latencyMs(evidence, cell, 99), 0, "");
+            }
+        });
+        if (tally.controlCalls.getTotalCount() > 0) {
+            tally.measure(Key.CONTROL_P99_MS, Histograms.millisAt(tally.controlCalls, 99), 0, "");
+        }
+        long surelyInTimeNs = Math.max(0, Timing.MAX_AGE_NS - evidence.clockErrorNs);
+        long doubtful = tally.nearlyLate.getCountBetweenValues(surelyInTimeNs, Timing.MAX_AGE_NS);
+        if (evidence.clockErrorNs > 0 && doubtful > 0) {
+            String what = "%d frames were played closer to 400 ms than the hosts' clock error of %.2f ms"
+                    .formatted(doubtful, evidence.clockErrorNs / 1e6);
+            tally.count(Key.PLAYED_LATE, doubtful, 0, what);
+        }
+    }
+
+    private void judgeShares() {
+        long played = tally.cells.values().stream()
+                .mapToLong(cell -> cell.latency.getTotalCount())
+                .sum();
+        long missed =
+                tally.cells.values().stream().mapToLong(cell -> cell.missed).sum();
+        ratio(Key.DELIVERED, played, played + missed);
+        long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
+        ratio(Key.DELIVERED_OF_LINK_ALLOWS, tally.get(Sum.LOSSY_PLAYED), lossyOwed - tally.get(Sum.LOSSY_LOST_BY_LINK));
+    }
+
+    private void judgeCost() {
+        long deliveries =
+                tally.cells.values().stream().mapToLong(cell -> cell.deliveries).sum();
+        tally.counts.put(Key.DELIVERIES, deliveries);
+        ratio(Key.FRAMES_PER_DATAGRAM, deliveries, tally.get(Sum.AUDIO_DATAGRAMS));
+        if (evidence.counters.containsKey(CROSSINGS)) {
+            ratio(Key.CROSSINGS_PER_FRAME_PER_CELL, evidence.counters.get(CROSSINGS), framesWantedByCells());
+        }
+        long seatedMs = evidence.programme.periodNs()
+                / Timing.MS
+                * tally.seated.values().stream().mapToLong(Long::longValue).sum();
+        long cpuMs = evidence.cpuNsByNode.values().stream()
+                .mapToLong(ns -> ns / Timing.MS)
+                .sum();
+        ratio(Key.LISTENERS_PER_CORE, seatedMs, cpuMs);
+    }
+
+    /** Each room's frames, once for every cell that had a listener of it at the time. */
+    private long framesWantedByCells() {
+        return tally.reignsByRoom.entrySet().stream()
+                        .mapToLong(room -> room.getValue().cells.values().stream()
+                                .mapToLong(span -> evidence.owedNs(room.getKey(), span.fromNs(), span.toNs()))
+                                .sum())
+                        .sum()
+                / Script.SLOT_NS;
+    }
+
+    private void ratio(Key key, long part, long whole) {
+        if (whole > 0) {
+            tally.measure(key, (double) part / whole, 0, "");
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package com.stagecast.relay.drill.judge;
+
+import com.stagecast.relay.drill.record.CellTally;
+import com.stagecast.relay.drill.record.Finding;
+import com.stagecast.relay.drill.record.Histograms;
+import com.stagecast.relay.drill.record.HostRecord;
+import com.stagecast.relay.drill.record.Period;
+import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.record.Tally.Sum;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Turns the records of a run, from one host or many, real or simulated, into its report. */
+public final class Judge {
+    private final Evidence evidence;
+    private final Tally tally;
+    private final Silences silences;
+    private final Fencing fencing;
+
+    private Judge(Evidence evidence) {
+        this.evidence = evidence;
+        tally = evidence.tally;
+        silences = new Silences(evidence);
+        fencing = new Fencing(evidence);
+        Delivery.judge(evidence);
+        Admission.judge(evidence);
+    }
+
+    /**
+     * Judges a run.
+     *
+     * @param clockErrorNs the most by which the drill's clock may differ between any two hosts; 0 for one host
+     * @throws IllegalArgumentException if a record is of another scenario or seed
+     */
+    public static Report judge(Scenario scenario, List<HostRecord> records, long clockErrorNs) {
+        return new Judge(new Evidence(scenario, records, clockErrorNs)).report();
+    }
+
+    private Report report() {
+        Map<Key, Double> values = valuesOf(tally);
+        for (Key key : Key.values()) {
+            if (key.isCount()) {
+                values.putIfAbsent(key, 0.0);
+            }
+        }
+        Map<Key, List<String>> witnesses = witnesses();
+        Limits limits = new Limits(evidence, silences, values, witnesses);
+        return new Report(
+                evidence.scenario,
+                limits.verdict(),
+                limits.problems(),
+                values,
+                witnesses,
+                details(),
+                cells(),
+                evidence.incidents.stream()
+                        .map(incident -> new Report.Aftermath(incident, valuesOf(silences.ofIncident(incident.id()))))
+                        .toList(),
+                timeline(),
+                evidence.counters);
+    }
+
+    private static Map<Key, Double> valuesOf(Tally tally) {
+        Map<Key, Double> values = new EnumMap<>(Key.class);
+        tally.counts.forEach((key, count) -> values.put(key, (double) count));
+        tally.worst.forEach((key, finding) -> values.put(key, finding.value()));
+        return values;
+    }
+
+    private Map<Key, List<String>> witnesses() {
+        Map<Key, List<Finding>> findings = new EnumMap<>(tally.examples);
+        tally.worst.forEach((key, finding) -> findings.put(key, List.of(finding)));
+        Map<Key, List<String>> witnesses = new EnumMap<>(Key.class);
+        findings.forEach((key, seen) -> {
+            if (!seen.getFirst().what().isEmpty()) {
+                witnesses.put(key, seen.stream().map(evidence::describe).toList());
+            }
+        });
+        return witnesses;
+    }
+
+    private Map<String, Double> details() {
+        Map<String, Double> details = new LinkedHashMap<>();
+        long ownDatagrams = tally.listenersByServer.values().stream().reduce(0L, Long::sum);
+        details.put("hosts", (double) evidence.hosts);
+        details.put("listeners_with_own_datagrams", (double) ownDatagrams);
+        details.put("listeners_across_a_network_hop", (double) evidence.listenersAcrossAHop);
+        details.put("listeners_never_heard", (double) tally.get(Sum.NEVER_HEARD));
+        details.put("clock_error_ms", evidence.clockErrorNs / 1e6);
+        details.put("client_lag_ms", evidence.lag.value() / 1e6);
+        details.put("first_frame_s_in_faults_or_on_lossy_links", silences.firstFrameInFaults.value());
+        long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
+        if (lossyOwed > 0) {
+            details.put("delivered_on_lossy_links", (double) tally.get(Sum.LOSSY_PLAYED) / lossyOwed);
+        }
+        details.put("handoffs", (double) fencing.handoffs.size());
+        if (!fencing.handoffs.isEmpty()) {
+            details.put(
+                    "handoff_worst_ms_with_faults", fencing.handoffs.getLast().tookNs() / 1e6);
+        }
+        tally.servingNsByEvent.values().forEach(ns -> details.merge("new_cell_serving_s", ns / 1e9, Math::max));
+        details.put("control_calls_checked", (double) tally.get(Sum.OPERATIONS_CHECKED));
+        details.put("assignments_checked", (double) tally.get(Sum.ASSIGNMENTS_CHECKED));
+        evidence.cpuNsByNode.forEach((node, cpuNs) -> {
+            if (cpuNs > 0) {
+                double cores = (double) cpuNs / evidence.scenario.runNs();
+                details.merge("cores_of_" + node.replaceAll("^cell-\\d+-|-[ab]?\\d+$", ""), cores, Double::sum);
+            }
+        });
+        return details;
+    }
+
+    private Map<String, Map<String, Double>> cells() {
+        Map<String, Map<String, Double>> cells = new TreeMap<>();
+        tally.cells.forEach((name, cell) -> {
+            if (!name.isEmpty()) {
+                cells.put(name, detailOf(name, cell));
+            }
+        });
+        return cells;
+    }
+
+    private Map<String, Double> detailOf(String name, CellTally cell) {
+        Map<String, Double> detail = new LinkedHashMap<>();
+        detail.put(Key.DELIVERIES.word(), (double) cell.deliveries);
+        long played = cell.latency.getTotalCount();
+        if (played > 0) {
+            detail.put("latency_p50_ms", Delivery.latencyMs(evidence, cell, 50));
+            detail.put(Key.LATENCY_P99_MS.word(), Delivery.latencyMs(evidence, cell, 99));
+            detail.put("latency_max_ms", Delivery.latencyMs(evidence, cell, 100));
+            detail.put(Key.DELIVERED.word(), (double) played / (played + cell.missed));
+        }
+        valuesOf(silences.ofCell(name)).forEach((key, value) -> detail.put(key.word(), value));
+        return detail;
+    }
+
+    private List<Report.Moment> timeline() {
+        List<Report.Moment> timeline = new ArrayList<>();
+        for (int index = 0; index < evidence.programme.periods(); index++) {
+            long endNs = Math.min(evidence.scenario.runNs(), (index + 1) * evidence.programme.periodNs());
+            long seated = tally.seated.getOrDefault(index, 0L);
+            Report.Moment moment = new Report.Moment(endNs / 1e9, seated, new TreeMap<>(), new TreeMap<>());
+            for (Map.Entry<String, CellTally> cell : tally.cells.entrySet()) {
+                Period period = cell.getValue().periods.get(index);
+                if (period != null && period.latency.getTotalCount() > 0) {
+                    moment.latencyP99Ms().put(cell.getKey(), Histograms.millisAt(period.latency, 99));
+                }
+                if (period != null && period.gap != null) {
+                    moment.gapMs().put(cell.getKey(), period.gap.lengthNs() / 1e6);
+                }
+            }
+            timeline.add(moment);
+        }
+        for (Period.Gap gap : silences.lastSilences) {
+            int index = Math.clamp(gap.toNs() / evidence.programme.periodNs(), 0, timeline.size() - 1);
+            timeline.get(index).gapMs().merge(gap.who().cell(), gap.lengthNs() / 1e6, Math::max);
+        }
+        return timeline;
+    }
+}

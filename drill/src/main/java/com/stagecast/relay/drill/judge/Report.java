@@ -1,0 +1,55 @@
+package com.stagecast.relay.drill.judge;
+
+import com.stagecast.relay.drill.record.Incident;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What the judge found.
+ *
+ * @param problems why the verdict is not a pass, one line each
+ * @param values a key is absent if nothing in the run measured it
+ * @param witnesses for a key, who saw its worst value or its first violations, when, and near which fault
+ * @param details further numbers, on which no limit can be set
+ * @param counters the relay's own, summed over its nodes; they explain results and decide none
+ */
+public record Report(
+        Scenario scenario,
+        Verdict verdict,
+        List<String> problems,
+        Map<Key, Double> values,
+        Map<Key, List<String>> witnesses,
+        Map<String, Double> details,
+        Map<String, Map<String, Double>> cells,
+        List<Aftermath> incidents,
+        List<Moment> timeline,
+        Map<String, Long> counters) {
+    /** A fault or an event, and the worst that listeners heard near it. */
+    public record Aftermath(Incident incident, Map<Key, Double> values) {}
+
+    /** One period of the run, which ends at {@code atS}. The maps are by cell. */
+    public record Moment(double atS, long seated, Map<String, Double> latencyP99Ms, Map<String, Double> gapMs) {}
+
+    /** A key's value, or NaN if it was not measured. */
+    public double value(Key key) {
+        return values.getOrDefault(key, Double.NaN);
+    }
+
+    /** Whether a value was measured and is on the wrong side of a limit. */
+    public static boolean breaks(Key key, double value, double limit) {
+        return key.isLowerLimit() ? value < limit : value > limit;
+    }
+
+    /** A number as reports show it, with no more digits than mean something. */
+    public static String show(double value) {
+        if (Double.isNaN(value)) {
+            return "not measured";
+        }
+        int decimals =
+                value == Math.rint(value) || value >= 1000 ? 0 : value >= 10 ? 1 : value > 0.99 && value < 1 ? 6 : 3;
+        return String.format(Locale.ROOT, "%." + decimals + "f", value);
+    }
+}

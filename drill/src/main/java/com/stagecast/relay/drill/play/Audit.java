@@ -1,0 +1,120 @@
+package com.stagecast.relay.drill.play;
+
+import com.stagecast.relay.drill.history.Listing;
+import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.rig.Admin;
+import com.stagecast.relay.drill.scenario.Seeds;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.Seating;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the assignments of a sample of listeners again and again, and holds them against what each was told. */
+final class Audit {
+    private static final int LEAST_SAMPLE = 32;
+    private static final int LISTENERS_PER_SAMPLE = 2000;
+    private static final long EVERY_NS = 2 * Timing.SECOND;
+
+    private final Stage stage;
+    private final long stride;
+    private final Set<Subject> doubtful = new LinkedHashSet<>();
+    private final Set<Subject> watched = new LinkedHashSet<>();
+    private int reading;
+
+    Audit(Stage stage) {
+        this.stage = stage;
+        int listeners = stage.programme.listeners();
+        stride = Math.max(1, listeners / (LEAST_SAMPLE + listeners / LISTENERS_PER_SAMPLE));
+    }
+
+    boolean samples(int listener) {
+        return Math.floorMod(Seeds.mix(listener), stride) == 0;
+    }
+
+    /** Any thread. */
+    Subject watch(String room, String participant) {
+        Subject subject = new Subject(room, participant);
+        stage.at(stage.nowNs() + EVERY_NS, subject::poll);
+        return subject;
+    }
+
+    void readAll() {
+        List.copyOf(watched).forEach(Subject::read);
+    }
+
+    /** Whether no answer is awaited, and no listener is missing that might yet turn up. */
+    boolean isSettled() {
+        return reading == 0 && doubtful.isEmpty();
+    }
+
+    /** One listener. Its crew tells it what happens, and the director does the rest. */
+    final class Subject {
+        private final String room;
+        private final String participant;
+        private final Listing listing;
+        private volatile @Nullable Seating seating;
+        private volatile long departedNs = Long.MAX_VALUE;
+        private volatile boolean acknowledged;
+
+        private Subject(String room, String participant) {
+            this.room = room;
+            this.participant = participant;
+            listing = new Listing(participant + " in " + room, stage.programme, stage.tally);
+        }
+
+        void onSeating(@Nullable Seating now) {
+            seating = now;
+            if (now != null && !acknowledged) {
+                acknowledged = true;
+                stage.soon(this::read);
+            }
+        }
+
+        void onDeparted(long nowNs) {
+            seating = null;
+            departedNs = nowNs;
+        }
+
+        private void poll() {
+            if (departedNs == Long.MAX_VALUE) {
+                watched.add(this);
+                read();
+                stage.at(stage.nowNs() + EVERY_NS, this::poll);
+                return;
+            }
+            watched.remove(this);
+            doubtful.remove(this);
+            if (!acknowledged) {
+                stage.at(
+                        departedNs + Listing.SETTLES_NS,
+                        () -> stage.rig.admin().readAssignment(room, participant, answer -> {
+                            if (answer instanceof Admin.Answer.Done<Admin.Assignment> done) {
+                                listing.onReadOfAbandoned(done.value(), departedNs, stage.nowNs());
+                            }
+                        }));
+            }
+        }
+
+        private void read() {
+            Seating told = seating;
+            if (told == null) {
+                doubtful.remove(this);
+                return;
+            }
+            reading++;
+            stage.rig.admin().readAssignment(room, participant, answer -> {
+                reading--;
+                doubtful.remove(this);
+                if (told.equals(seating) && answer instanceof Admin.Answer.Done<Admin.Assignment> done) {
+                    stage.tally.add(Tally.Sum.ASSIGNMENTS_CHECKED, 1);
+                    listing.onRead(told, done.value(), stage.nowNs());
+                    if (listing.isInDoubt()) {
+                        doubtful.add(this);
+                    }
+                }
+            });
+        }
+    }
+}

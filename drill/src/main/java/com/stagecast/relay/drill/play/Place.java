@@ -1,0 +1,167 @@
+package com.stagecast.relay.drill.play;
+
+import com.stagecast.relay.drill.programme.RoomPlan;
+import com.stagecast.relay.drill.programme.Venue;
+import com.stagecast.relay.drill.rig.LinkModel;
+import com.stagecast.relay.drill.scenario.Curve;
+import com.stagecast.relay.drill.scenario.Episode;
+import com.stagecast.relay.drill.scenario.RoomGroup;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One place in an audience, which listeners take in turn as the curve, their stays and the events have it. */
+final class Place {
+    /** Stands for the event of a join that no event caused. */
+    static final int NO_EVENT = -1;
+
+    final Crew crew;
+    final int number;
+    final RandomGenerator random;
+    final LinkModel link;
+    final @Nullable Audit audit;
+
+    private Venue venue;
+    private @Nullable Visit visit;
+    private int turnovers;
+    private boolean gone;
+    private boolean served;
+
+    Place(Crew crew, int number, Venue venue, @Nullable Audit audit) {
+        this.crew = crew;
+        this.number = number;
+        this.venue = venue;
+        this.audit = audit;
+        random = crew.stage.scenario.seeds().stream("listener", number);
+        link = Crew.draw(crew.stage.scenario.listenerLink(random), random);
+        crew.places.add(this);
+        planFreeze(crew.stage.scenario.habits().stopReading());
+    }
+
+    Venue venue() {
+        return venue;
+    }
+
+    boolean isPresent() {
+        return visit != null;
+    }
+
+    boolean isSeated() {
+        return visit != null && !visit.cell().isEmpty();
+    }
+
+    boolean sitsIn(String cell) {
+        return visit != null && visit.cell().equals(cell);
+    }
+
+    void followCurve() {
+        double height = (number - venue.firstListener() + random.nextDouble()) / venue.listeners();
+        for (Curve.Span span : group().curve().above(height)) {
+            crew.at(span.fromNs(), () -> arrive(NO_EVENT));
+            if (span.toNs() < crew.stage.scenario.runNs()) {
+                crew.at(span.toNs(), () -> depart(true));
+            }
+        }
+    }
+
+    void arrive(int event) {
+        if (visit == null && !gone) {
+            turnovers++;
+            begin(event, preferredCell());
+        }
+    }
+
+    /** Empties the place for the rest of the run. */
+    void leave(boolean goodbye) {
+        gone = true;
+        depart(goodbye);
+    }
+
+    /** The same participant starts afresh, with no goodbye. */
+    void rejoin(int event, String cell) {
+        if (visit != null) {
+            depart(false);
+            begin(event, cell);
+        }
+    }
+
+    void move(int event, Venue to) {
+        if (visit != null) {
+            depart(true);
+            venue = to;
+            begin(event, preferredCell());
+        }
+    }
+
+    void depart(boolean goodbye) {
+        if (visit != null) {
+            visit.depart(goodbye);
+            visit = null;
+        }
+    }
+
+    void finish() {
+        gone = true;
+        if (visit != null) {
+            visit.stopJudging();
+            visit = null;
+        }
+    }
+
+    /** Counts the place as one with datagrams of its own, once in the run. */
+    void onAudioFrom(String server) {
+        if (!served) {
+            served = true;
+            crew.tally.listenersByServer.merge(server, 1L, Long::sum);
+        }
+    }
+
+    RoomGroup group() {
+        return venue.rooms().getFirst().group();
+    }
+
+    private String preferredCell() {
+        int choice = random.nextDouble() < group().homeShare() ? venue.rank() : number;
+        return crew.stage.cells.get(choice % crew.stage.cells.size());
+    }
+
+    private void begin(int event, String cell) {
+        long nowNs = crew.stage.nowNs();
+        if (crew.stage.isOver()) {
+            return;
+        }
+        RoomPlan room = venue.roomAt(nowNs);
+        Visit begun = new Visit(this, room, "listener-" + number + "-" + turnovers, cell, event);
+        visit = begun;
+        begun.start();
+        long stayNs = group().stayS().secondsAsNs(random);
+        long endNs = stayNs > 0 ? Math.min(room.closesNs(), nowNs + stayNs) : room.closesNs();
+        if (endNs < crew.stage.scenario.runNs()) {
+            crew.at(endNs, () -> replace(begun, endNs == room.closesNs()));
+        }
+    }
+
+    private void replace(Visit ending, boolean roomEnds) {
+        if (!ending.equals(visit)) {
+            return;
+        }
+        if (roomEnds) {
+            ending.awaitRoomsEnd();
+            visit = null;
+        } else {
+            depart(true);
+        }
+        arrive(NO_EVENT);
+    }
+
+    private void planFreeze(Episode stopReading) {
+        if (random.nextDouble() < stopReading.share()) {
+            long forNs = stopReading.forS().secondsAsNs(random);
+            long atNs = (long) (random.nextDouble(0.2, 0.7) * (double) crew.stage.scenario.runNs());
+            crew.at(atNs, () -> {
+                if (visit != null) {
+                    visit.freeze(forNs);
+                }
+            });
+        }
+    }
+}

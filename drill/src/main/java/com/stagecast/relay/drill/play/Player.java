@@ -1,0 +1,142 @@
+package com.stagecast.relay.drill.play;
+
+import com.stagecast.relay.drill.record.Finding;
+import com.stagecast.relay.drill.record.HostRecord;
+import com.stagecast.relay.drill.rig.Rig;
+import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.RoomGroup;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Plays one host's share of a scenario on a rig, in whatever time the rig keeps, and records what the clients saw. */
+public final class Player {
+    /** How long before its listeners come a room is created. */
+    static final long ROOM_LEAD_NS = 3 * Timing.SECOND;
+
+    /** How long after the run the last reads may take, when the control plane is slow to answer or a listing is late. */
+    private static final long MOST_SETTLING_NS = 15 * Timing.SECOND;
+
+    private static final long LEAD_NS_PER_ROOM = Timing.MS;
+    private static final long PROGRESS_EVERY_NS = 5 * Timing.SECOND;
+    private static final long STEP_NS = 50 * Timing.MS;
+
+    private final Stage stage;
+    private final Consumer<String> progress;
+    private final List<Crew> crews;
+    private final ControlClient control;
+    private final Audit audit;
+    private final Canaries canaries;
+    private final Probe probe;
+    private final Rooms rooms;
+    private final Crowd crowd;
+    private final Faults faults;
+    private Finding lag = Finding.of(0);
+    private int crewsDone;
+
+    private Player(Scenario scenario, Rig rig, Consumer<String> lines) {
+        Stage shared = new Stage(scenario, rig);
+        stage = shared;
+        progress = line -> lines.accept("%6.1f s  %s".formatted(shared.nowNs() / 1e9, line));
+        crews = rig.shards().stream().map(shard -> new Crew(shared, shard)).toList();
+        control = new ControlClient(stage);
+        audit = new Audit(stage);
+        canaries = new Canaries(stage, crews.getLast());
+        probe = new Probe(stage, control);
+        rooms = new Rooms(stage, control, crews);
+        crowd = new Crowd(stage, crews, audit, canaries);
+        faults = new Faults(stage, rooms, probe, canaries, progress);
+    }
+
+    public static HostRecord play(Scenario scenario, Rig rig) {
+        return play(scenario, rig, _ -> {});
+    }
+
+    /** Returns when the run is over. {@code progress} is told, on this thread, of faults and of the audience's size. */
+    public static HostRecord play(Scenario scenario, Rig rig, Consumer<String> progress) {
+        return new Player(scenario, rig, progress).run();
+    }
+
+    /** The time on the rig's clock at which the scenario's own starts. Until then the first rooms are being opened. */
+    public static long leadNs(Scenario scenario) {
+        return ROOM_LEAD_NS
+                + LEAD_NS_PER_ROOM
+                        * scenario.rooms().stream().mapToLong(RoomGroup::count).sum();
+    }
+
+    private HostRecord run() {
+        rooms.start();
+        crowd.start();
+        faults.start();
+        crews.forEach(crew -> crew.start((tally, crewLag) -> {
+            stage.tally.add(tally);
+            lag = crewLag.value() > lag.value() ? crewLag : lag;
+            crewsDone++;
+        }));
+        if (stage.rig.share().directs()) {
+            probe.start();
+        }
+        runUntil(0);
+        Map<String, Usage> before = stage.rig.usage();
+        long runNs = stage.scenario.runNs();
+        for (long timeNs = PROGRESS_EVERY_NS; timeNs < runNs; timeNs += PROGRESS_EVERY_NS) {
+            stage.at(timeNs, () -> progress.accept(stage.census.seated() + " listeners seated"));
+        }
+        runUntil(runNs);
+        Map<String, Usage> after = stage.rig.usage();
+        stage.tally.measure(Key.STALE_SEND_S, stage.rig.staleSendNs() / 1e9, 0, "");
+        canaries.finish();
+        faults.finish();
+        settle();
+        return record(before, after);
+    }
+
+    private void settle() {
+        control.readAll();
+        audit.readAll();
+        long endNs = stage.nowNs() + MOST_SETTLING_NS;
+        do {
+            runUntil(stage.nowNs() + STEP_NS);
+        } while (stage.nowNs() < endNs && !(crewsDone == crews.size() && control.isSettled() && audit.isSettled()));
+        control.finish();
+    }
+
+    private void runUntil(long timeNs) {
+        stage.rig.runUntil(stage.toRig(timeNs));
+    }
+
+    private HostRecord record(Map<String, Usage> before, Map<String, Usage> after) {
+        Map<String, Long> cpuNs = new TreeMap<>();
+        Map<String, Long> counters = new TreeMap<>();
+        after.forEach((node, usage) -> {
+            Usage earlier = before.getOrDefault(node, new Usage(Map.of(), 0));
+            cpuNs.put(node, usage.cpuNs() - earlier.cpuNs());
+            usage.counters().forEach((name, value) -> {
+                long rise = value - earlier.counters().getOrDefault(name, 0L);
+                if (name.contains("_total") && rise != 0) {
+                    counters.merge(name, rise, Long::sum);
+                }
+            });
+        });
+        List<String> troubles = new ArrayList<>(stage.rig.troubles());
+        troubles.addAll(faults.troubles);
+        if (crewsDone < crews.size()) {
+            troubles.add((crews.size() - crewsDone) + " threads of simulated clients never finished");
+        }
+        return new HostRecord(
+                HostRecord.playOf(stage.scenario),
+                stage.tally,
+                Stream.concat(faults.incidents.stream(), crowd.incidents.stream())
+                        .toList(),
+                cpuNs,
+                counters,
+                lag,
+                troubles);
+    }
+}

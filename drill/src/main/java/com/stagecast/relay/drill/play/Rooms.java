@@ -1,0 +1,81 @@
+package com.stagecast.relay.drill.play;
+
+import com.stagecast.relay.drill.fault.Audience;
+import com.stagecast.relay.drill.programme.RoomPlan;
+import com.stagecast.relay.drill.programme.Venue;
+import com.stagecast.relay.drill.rig.Share;
+import com.stagecast.relay.drill.scenario.TimedFault;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The rooms that this host directs. It belongs to the director. */
+final class Rooms implements Audience {
+    private final Stage stage;
+    private final ControlClient control;
+    private final List<Crew> crews;
+    private final Map<Integer, Chair> chairsOfLargest = new HashMap<>();
+
+    Rooms(Stage stage, ControlClient control, List<Crew> crews) {
+        this.stage = stage;
+        this.control = control;
+        this.crews = crews;
+    }
+
+    void start() {
+        int dealt = 0;
+        for (Venue venue : stage.programme.venues()) {
+            if (directs(venue)) {
+                Crew crew = crews.get(dealt++ % crews.size());
+                for (RoomPlan room : venue.rooms()) {
+                    long leadNs = room.opensNs() == 0 ? Player.leadNs(stage.scenario) : Player.ROOM_LEAD_NS;
+                    stage.at(room.opensNs() - leadNs, () -> control.inTurn(() -> open(venue, room, crew)));
+                }
+            }
+        }
+    }
+
+    /** The chair of a group's largest open room, if this host has it. */
+    Optional<Chair> chair(String group) {
+        return Optional.ofNullable(chairsOfLargest.get(largestOpen(group).number()));
+    }
+
+    @Override
+    public String room(String group) {
+        return largestOpen(group).name();
+    }
+
+    @Override
+    public Map<String, Integer> listenersByServer(String group) {
+        return stage.census.byServer(group);
+    }
+
+    /** One host cannot speak in thousands of rooms, so all but the largest of a group go with their first listener. */
+    private boolean directs(Venue venue) {
+        Share share = stage.rig.share();
+        boolean central = venue.rank() == 0 || venue.listeners() == 0;
+        return central ? share.directs() : share.plays(venue.firstListener());
+    }
+
+    private RoomPlan largestOpen(String group) {
+        return stage.programme.largest(group).roomAt(stage.nowNs());
+    }
+
+    private void open(Venue venue, RoomPlan room, Crew crew) {
+        boolean forced = venue.rank() == 0
+                && stage.scenario.faults().stream()
+                        .mapToLong(TimedFault::handoffAfterNs)
+                        .anyMatch(ns -> ns >= 0);
+        Chair chair = new Chair(
+                stage,
+                control,
+                crew,
+                room,
+                Math.max(forced ? 2 : 1, room.group().turns().speakers()));
+        if (venue.rank() == 0) {
+            chairsOfLargest.put(room.number(), chair);
+        }
+        chair.open();
+    }
+}

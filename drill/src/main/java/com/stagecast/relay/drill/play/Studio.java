@@ -1,0 +1,152 @@
+package com.stagecast.relay.drill.play;
+
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.programme.RoomPlan;
+import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.drill.record.Stamp;
+import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.scenario.Talk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The speakers of one room. In each slot it decides whether the listeners are owed a frame, which they are from the end
+ * of one hand-off to the start of the next, whether or not the holder's SDK manages to send it. It belongs to its crew.
+ */
+final class Studio {
+    private static final int SLOTS_PER_DTX_FRAME = 20;
+
+    /** A speaker who gets the floor starts to talk, whatever the script says, so that the hand-off can be timed. */
+    private static final int OPENING_SLOTS = 25;
+
+    private static final long NONE = Long.MIN_VALUE;
+
+    private final Crew crew;
+    private final RoomPlan room;
+    private final RandomGenerator random;
+    private final List<Voice> voices = new ArrayList<>();
+    private final Runnable nextSlot = this::speak;
+    private Voice holder;
+    private long grant;
+    private int slot;
+    private int owedSoFar;
+    private boolean changing;
+    private boolean finished;
+    private long requestedNs = NONE;
+    private long offAirSinceNs = NONE;
+
+    Studio(Crew crew, RoomPlan room, int speakers, ObjLongConsumer<String> onFloor) {
+        this.crew = crew;
+        this.room = room;
+        random = crew.stage.scenario.seeds().stream("studio", room.number());
+        for (int i = 0; i < speakers; i++) {
+            voices.add(new Voice(crew, room, i, random, onFloor));
+        }
+        holder = voices.getFirst();
+        holder.mustTalkBy(room.opensNs());
+    }
+
+    void start() {
+        crew.studios.add(this);
+        slot = room.script().slotAt(room.opensNs() - Script.WARM_UP_NS);
+        crew.at(room.script().captureNs(slot), nextSlot);
+    }
+
+    void connect() {
+        voices.forEach(Voice::connect);
+    }
+
+    /** Stops owing frames, and runs a task once the last owed one has had time to reach the brokers. */
+    void windDown(long keepsSendingNs, Runnable then) {
+        recordHandoff();
+        changing = true;
+        Voice leaving = holder;
+        crew.at(crew.stage.nowNs() + leaving.uplinkNs(), () -> {
+            leaving.yieldFloor(keepsSendingNs);
+            then.run();
+        });
+    }
+
+    void onRequested(long atNs) {
+        requestedNs = atNs;
+    }
+
+    /** The API has acknowledged who holds the floor. */
+    void expect(int speaker, long acknowledgedGrant) {
+        holder = voices.get(speaker);
+        grant = acknowledgedGrant;
+        if (changing) {
+            holder.takeFloor();
+        }
+        changing = false;
+    }
+
+    /** Hits the holder of the floor, and undoes that after the fault's time. */
+    void inject(Fault fault) {
+        holder.suffer(fault);
+    }
+
+    void finish() {
+        if (!finished) {
+            finished = true;
+            recordHandoff();
+            noteOffAir(false, crew.stage.nowNs());
+            crew.studios.remove(this);
+            if (room.closesNs() < crew.stage.scenario.runNs()) {
+                voices.forEach(Voice::close);
+            }
+        }
+    }
+
+    private void speak() {
+        if (finished) {
+            return;
+        }
+        Script script = room.script();
+        long captureNs = script.captureNs(slot);
+        boolean onAir = !changing && holder.owes(grant, captureNs);
+        noteOffAir(!onAir, captureNs);
+        boolean owed = onAir && isSpeech(holder);
+        owedSoFar += owed ? 1 : 0;
+        Talk talk = room.group().talk();
+        for (Voice voice : voices) {
+            long under = voice.talksUnder(captureNs);
+            if (under != 0 && isSpeech(voice)) {
+                int length = (int) talk.frameBytes().next(random);
+                boolean isOwed = owed && voice.equals(holder);
+                voice.send(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), captureNs);
+            } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
+                voice.send(Stamp.dtx(script, under, slot), captureNs);
+            }
+        }
+        crew.at(script.captureNs(++slot), nextSlot);
+    }
+
+    private boolean isSpeech(Voice voice) {
+        return room.script().isSpeech(slot) || voice.framesUnderGrant() < OPENING_SLOTS;
+    }
+
+    private void noteOffAir(boolean offAir, long atNs) {
+        if (offAir && offAirSinceNs == NONE) {
+            offAirSinceNs = atNs;
+        } else if (!offAir && offAirSinceNs != NONE) {
+            if (atNs > room.opensNs()) {
+                crew.tally.offAir.add(new Tally.OffAir(room.number(), offAirSinceNs, atNs));
+            }
+            offAirSinceNs = NONE;
+        }
+    }
+
+    private void recordHandoff() {
+        if (requestedNs != NONE) {
+            long onAirNs = changing ? Long.MAX_VALUE : holder.firstSentNs(grant);
+            long nowNs = crew.stage.nowNs();
+            boolean spoke = onAirNs != Long.MAX_VALUE;
+            crew.tally.handoffs.add(
+                    new Tally.Handoff(room.number(), requestedNs, spoke ? grant : 0, spoke ? onAirNs : nowNs));
+            requestedNs = NONE;
+        }
+    }
+}

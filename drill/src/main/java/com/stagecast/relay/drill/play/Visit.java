@@ -1,0 +1,304 @@
+package com.stagecast.relay.drill.play;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.programme.RoomPlan;
+import com.stagecast.relay.drill.record.Ear;
+import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.rig.Device;
+import com.stagecast.relay.drill.scenario.Habits;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.listen.Playout;
+import com.stagecast.relay.sdk.listen.Seating;
+import org.jspecify.annotations.Nullable;
+
+/** One listener's stay in one room: the application around the real SDK, which reports all that it sees. */
+final class Visit implements ListenerEvents {
+    private static final long ANSWER_DUE_NS = 10 * Timing.SECOND;
+
+    /** How long the application waits before it starts a new SDK, after one has given up. */
+    private static final long RETRY_NS = Timing.SECOND;
+
+    private final Place place;
+    private final Stage stage;
+    private final Tally tally;
+    private final RoomPlan room;
+    private final String participant;
+    private final String preferredCell;
+    private final Ear ear;
+    private final Playout playout = new Playout();
+    private final long startNs;
+
+    private @Nullable Phone phone;
+    private @Nullable Seating seating;
+    private Audit.@Nullable Subject subject;
+    private long answeredNs;
+    private long datagrams;
+    private boolean judging = true;
+    private boolean refused;
+
+    /** Whether its own link or device gives it reason to change servers, and to hear less than others. */
+    private boolean troubled;
+
+    private boolean changedCell;
+
+    Visit(Place place, RoomPlan room, String participant, String preferredCell, int event) {
+        this.place = place;
+        this.room = room;
+        this.participant = participant;
+        this.preferredCell = preferredCell;
+        stage = place.crew.stage;
+        tally = place.crew.tally;
+        startNs = stage.nowNs();
+        answeredNs = startNs;
+        troubled = place.link.loss() > 0;
+        ear = new Ear(stage.programme, tally, room, place.number, !troubled, event, startNs);
+        if (event >= 0 && stage.scenario.events().get(event).isOverload()) {
+            ear.onOverload();
+        }
+    }
+
+    void start() {
+        Habits habits = stage.scenario.habits();
+        subject = place.audit == null ? null : place.audit.watch(room.name(), participant);
+        connect();
+        if (place.random.nextDouble() < habits.impatient().share()) {
+            awaitPatiencesEnd(habits.impatient());
+        }
+        if (habits.addressChangeEveryS().max() > 0) {
+            planAddressChange(habits.addressChangeEveryS().secondsAsNs(place.random));
+        }
+    }
+
+    /** The cell in which it has a seat, or empty. */
+    String cell() {
+        return seating == null ? "" : seating.cell();
+    }
+
+    void freeze(long forNs) {
+        if (phone != null) {
+            phone.device.freeze(forNs);
+            phone.onStall(stage.rig.nowNs(), stage.rig.nowNs() + forNs);
+        }
+    }
+
+    void depart(boolean goodbye) {
+        stopJudging();
+        hangUp(goodbye);
+        if (subject != null) {
+            subject.onDeparted(stage.nowNs());
+        }
+    }
+
+    /** Stays until the relay says that the room has ended, or a little longer than that should take. */
+    void awaitRoomsEnd() {
+        stopJudging();
+        if (subject != null) {
+            subject.onDeparted(stage.nowNs());
+        }
+        place.crew.at(stage.nowNs() + 2 * Timing.SECOND, () -> hangUp(true));
+    }
+
+    void stopJudging() {
+        if (!judging) {
+            return;
+        }
+        long nowNs = stage.nowNs();
+        checkAnswered(nowNs);
+        judging = false;
+        ear.close(nowNs);
+        tally.add(Tally.Sum.AUDIO_DATAGRAMS, datagrams);
+        if (ear.hasHeard() && !troubled && !changedCell) {
+            tally.measure(Key.CONCEALED_MS, playout.concealedNs() / 1e6, nowNs, ear.who());
+            tally.measure(Key.PLAYOUT_DELAY_MS, playout.delayNs() / 1e6, nowNs, ear.who());
+        }
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+        if (judging && phone != null) {
+            ear.onFrame(frame, stage.nowNs());
+            if (!troubled) {
+                playout.schedule(frame, phone.device.env().nowNs());
+            }
+        }
+    }
+
+    @Override
+    public void onSeated(Seating now) {
+        long nowNs = stage.nowNs();
+        if (judging) {
+            checkAnswered(nowNs);
+            if (seating != null && !seating.server().equals(now.server()) && !troubled) {
+                tally.moved(ear.who(), nowNs, false);
+            }
+            changedCell |= !ear.who().cell().isEmpty() && !ear.who().cell().equals(now.cell());
+            ear.onSeated(now.server(), now.cell(), nowNs);
+        }
+        sit(now);
+    }
+
+    @Override
+    public void onState(ListenerState state, Cause cause) {
+        if (!judging) {
+            return;
+        }
+        long nowNs = stage.nowNs();
+        boolean refusal = cause == Cause.OVERLOADED || cause == Cause.UNAVAILABLE;
+        if (refusal || state == ListenerState.ENDED) {
+            checkAnswered(nowNs);
+            onTurnedAway(cause, nowNs);
+        }
+        if (state == ListenerState.ENDED) {
+            place.crew.soon(() -> hangUp(false));
+            place.crew.at(nowNs + RETRY_NS, this::reconnect);
+        }
+    }
+
+    private void onTurnedAway(Cause cause, long nowNs) {
+        if (seating != null) {
+            if (!troubled) {
+                tally.moved(ear.who(), nowNs, true);
+            }
+            return;
+        }
+        if (!refused) {
+            refused = true;
+            tally.count(Key.JOINS_REFUSED, nowNs, ear.who() + " was refused: " + cause);
+        }
+        if (stage.scenario.events().stream().anyMatch(event -> event.isOverload() && event.atNs() <= nowNs)) {
+            ear.onOverload();
+        }
+    }
+
+    private void checkAnswered(long nowNs) {
+        boolean awaited = ear.who().server().isEmpty() && !troubled;
+        if (awaited && nowNs - answeredNs > ANSWER_DUE_NS && stage.programme.faultyNs(answeredNs, nowNs) == 0) {
+            tally.count(Key.HALF_JOINS, nowNs, ear.who() + " was neither seated nor refused for over 10 s");
+        }
+        answeredNs = nowNs;
+    }
+
+    private void sit(@Nullable Seating now) {
+        if (seating != null) {
+            stage.census.add(room.group().id(), seating.server(), -1);
+        }
+        if (now != null) {
+            stage.census.add(room.group().id(), now.server(), 1);
+        }
+        seating = now;
+        if (subject != null) {
+            subject.onSeating(now);
+        }
+    }
+
+    private void connect() {
+        phone = new Phone();
+    }
+
+    private void reconnect() {
+        if (judging) {
+            hangUp(false);
+            connect();
+        }
+    }
+
+    private void hangUp(boolean goodbye) {
+        if (phone != null) {
+            phone.close(goodbye);
+            phone = null;
+        }
+        sit(null);
+    }
+
+    private void awaitPatiencesEnd(Habits.Impatience impatience) {
+        place.crew.at(stage.nowNs() + impatience.restartAfterMs().millisAsNs(place.random), () -> {
+            if (!judging || !ear.who().server().isEmpty()) {
+                return;
+            }
+            if (place.random.nextDouble() < impatience.abandon()) {
+                place.depart(false);
+            } else {
+                reconnect();
+                awaitPatiencesEnd(impatience);
+            }
+        });
+    }
+
+    private void planAddressChange(long meanNs) {
+        place.crew.at(stage.nowNs() + (long) (place.random.nextExponential() * (double) meanNs), () -> {
+            if (judging && phone != null) {
+                troubled = true;
+                ear.excuses().onAddressChange();
+                phone.changeAddress();
+            }
+            if (judging) {
+                planAddressChange(meanNs);
+            }
+        });
+    }
+
+    /** One device, and the SDK that runs on it. */
+    private final class Phone implements Device.Watcher {
+        final Device device;
+        private final ListenerMachine machine;
+        private long addressLeftNs;
+        private boolean counted;
+
+        Phone() {
+            device = place.crew.open(place.link, place.random, this);
+            String token = stage.rig.token(participant, room.name(), Claims.Access.LISTENER);
+            ListenerOptions options = ListenerOptions.DEFAULT.preferring(preferredCell);
+            machine = new ListenerMachine(device.env(), stage.rig.relay(), token, options, Visit.this);
+            device.run(machine);
+        }
+
+        void changeAddress() {
+            addressLeftNs = stage.nowNs();
+            device.changeAddress();
+        }
+
+        void close(boolean goodbye) {
+            addressLeftNs = stage.nowNs();
+            if (goodbye) {
+                machine.leave();
+            }
+            device.close();
+        }
+
+        @Override
+        public void onLost(boolean inbound, int type, long atNs) {
+            if (inbound && type == Datagram.AUDIO) {
+                ear.excuses().onAudioDatagramLost();
+            }
+        }
+
+        @Override
+        public void onStall(long fromNs, long untilNs) {
+            troubled = true;
+            ear.excuses().onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
+        }
+
+        @Override
+        public void onAudio(boolean departed, long atNs) {
+            if (departed) {
+                long nowNs = stage.fromRig(atNs);
+                tally.measure(Key.STALE_SEND_S, (nowNs - addressLeftNs) / 1e9, nowNs, ear.who());
+                return;
+            }
+            datagrams++;
+            ear.excuses().onAudioDatagram();
+            if (!counted && seating != null) {
+                counted = true;
+                place.onAudioFrom(seating.server());
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package com.stagecast.relay.drill.programme;
+
+import com.stagecast.relay.drill.scenario.Event;
+import com.stagecast.relay.drill.scenario.RoomGroup;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.scenario.TimedFault;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** What a scenario and its seed fix in advance. Every host and the judge work out the same one. Safe on any thread. */
+public final class Programme {
+    private static final long AFTERMATH_NS = Timing.SECOND;
+    private static final long TICK_NS = 10 * Timing.MS;
+    private static final int MOST_PERIODS = 200;
+
+    private final Scenario scenario;
+    private final List<RoomPlan> rooms = new ArrayList<>();
+    private final List<List<Venue>> venuesByGroup = new ArrayList<>();
+    private final int[] faultyTicksBefore;
+    private final long periodNs;
+    private int listeners;
+
+    public Programme(Scenario scenario) {
+        this.scenario = scenario;
+        for (RoomGroup group : scenario.rooms()) {
+            List<Venue> venues = new ArrayList<>();
+            for (int size : group.sizes()) {
+                venues.add(new Venue(venues.size(), listeners, size, drawRooms(group, venues.size())));
+                listeners += size;
+            }
+            venuesByGroup.add(List.copyOf(venues));
+        }
+        periodNs = Math.ceilDiv(scenario.runNs(), MOST_PERIODS * Timing.SECOND) * Timing.SECOND;
+        faultyTicksBefore = new int[(int) (scenario.runNs() / TICK_NS) + 2];
+        for (TimedFault fault : scenario.faults()) {
+            markFaulty(fault.atNs(), fault.lastsNs());
+        }
+        for (Event event : scenario.events()) {
+            if (event.action() instanceof Event.Rejoin rejoin && rejoin.replaceServers() > 0) {
+                markFaulty(event.atNs(), event.overNs());
+            }
+        }
+        Arrays.parallelPrefix(faultyTicksBefore, Integer::sum);
+    }
+
+    public Scenario scenario() {
+        return scenario;
+    }
+
+    public RoomPlan room(int number) {
+        return rooms.get(number);
+    }
+
+    public List<Venue> venues() {
+        return venuesByGroup.stream().flatMap(List::stream).toList();
+    }
+
+    public List<Venue> venues(Event.Rooms which) {
+        return venuesByGroup.get(which.group()).subList(which.first(), which.end());
+    }
+
+    /** The largest venue of the group with this id, or of the first group if the id is empty. */
+    public Venue largest(String group) {
+        int index = scenario.rooms().stream().map(RoomGroup::id).toList().indexOf(group);
+        return venuesByGroup.get(Math.max(0, index)).getFirst();
+    }
+
+    /** How many listeners the room groups have. Those who arrive in an event are numbered from here on. */
+    public int listeners() {
+        return listeners;
+    }
+
+    /** The step of the timeline: a second, or more in a long run, so that a record's size has a bound. */
+    public long periodNs() {
+        return periodNs;
+    }
+
+    public int periods() {
+        return (int) Math.ceilDiv(scenario.runNs(), periodNs);
+    }
+
+    /** How much of a stretch of time lies in a fault, or in the second after one. */
+    public long faultyNs(long fromNs, long toNs) {
+        return TICK_NS * Math.max(0, faultyTicksBefore[tick(toNs) + 1] - faultyTicksBefore[tick(fromNs)]);
+    }
+
+    private void markFaulty(long fromNs, long forNs) {
+        Arrays.fill(faultyTicksBefore, tick(fromNs) + 1, tick(fromNs + forNs + AFTERMATH_NS) + 2, 1);
+    }
+
+    private int tick(long timeNs) {
+        return Math.clamp(timeNs / TICK_NS, 0, faultyTicksBefore.length - 2);
+    }
+
+    private List<RoomPlan> drawRooms(RoomGroup group, int rank) {
+        RandomGenerator random = scenario.seeds().stream("room life", rooms.size());
+        boolean mortal = group.roomLifeS().max() > 0;
+        int first = rooms.size();
+        for (long opensNs = 0;
+                opensNs < scenario.runNs();
+                opensNs = rooms.getLast().closesNs()) {
+            long lifeNs =
+                    mortal ? Math.max(Timing.SECOND / 2, group.roomLifeS().secondsAsNs(random)) : scenario.runNs();
+            String name = group.id()
+                    + (group.count() > 1 ? "." + (rank + 1) : "")
+                    + (mortal ? "~" + (rooms.size() - first + 1) : "");
+            long closesNs = Math.min(scenario.runNs(), opensNs + lifeNs);
+            rooms.add(new RoomPlan(rooms.size(), name, group, opensNs, closesNs, scenario.seeds()));
+        }
+        return List.copyOf(rooms.subList(first, rooms.size()));
+    }
+}

@@ -1,0 +1,73 @@
+package com.stagecast.relay.drill.record;
+
+import com.stagecast.relay.drill.programme.Script;
+
+/** What one listener's own link and device have done to it since its last frame of speech. */
+public final class Excuses {
+    private static final int MOST_FRAMES_A_DATAGRAM = 3;
+
+    private long stallFromNs = Long.MIN_VALUE;
+    private long stallUntilNs = Long.MIN_VALUE;
+    private long earlierStallsNs;
+    private long sinceNs;
+    private int lostFrames;
+    private int framesInLastDatagram = 1;
+    private int framesInThisDatagram;
+    private boolean addressChanged;
+
+    long lostFramesInAll;
+
+    /** The link or the device holds everything back for this stretch. */
+    public void onStall(long fromNs, long untilNs) {
+        if (fromNs > stallUntilNs) {
+            earlierStallsNs += stalledNs(fromNs);
+            stallFromNs = fromNs;
+        }
+        stallUntilNs = Math.max(stallUntilNs, untilNs);
+    }
+
+    public void onAudioDatagram() {
+        if (framesInThisDatagram > 0) {
+            framesInLastDatagram = Math.min(MOST_FRAMES_A_DATAGRAM, framesInThisDatagram);
+            framesInThisDatagram = 0;
+        }
+    }
+
+    /** A lost datagram is taken to have held as many frames as the last that arrived. */
+    public void onAudioDatagramLost() {
+        lostFrames += framesInLastDatagram;
+        lostFramesInAll += framesInLastDatagram;
+    }
+
+    public void onAddressChange() {
+        addressChanged = true;
+    }
+
+    boolean hasAddressChanged() {
+        return addressChanged;
+    }
+
+    boolean wasStalled(long fromNs, long toNs) {
+        return fromNs < stallUntilNs && toNs > stallFromNs;
+    }
+
+    long excusedNs(long nowNs) {
+        return earlierStallsNs + stalledNs(nowNs) + lostFrames * Script.SLOT_NS;
+    }
+
+    void onSpeech(long nowNs) {
+        framesInThisDatagram++;
+        restart(nowNs);
+    }
+
+    void restart(long nowNs) {
+        sinceNs = nowNs;
+        earlierStallsNs = 0;
+        lostFrames = 0;
+        addressChanged = false;
+    }
+
+    private long stalledNs(long nowNs) {
+        return wasStalled(sinceNs, nowNs) ? Math.min(nowNs, stallUntilNs) - Math.max(sinceNs, stallFromNs) : 0;
+    }
+}
