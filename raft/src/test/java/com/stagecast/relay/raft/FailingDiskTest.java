@@ -1,0 +1,89 @@
+package com.stagecast.relay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.raft.store.Reseed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailingDiskTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void comesBackFromAPowerCutThatTearsEveryLog() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            List<String> lines = group.settledLines();
+            group.stopAll();
+            for (String name : group.names()) {
+                Disks.tear(group.disk(name));
+            }
+
+            assertThat(group.startAll().settledLines()).containsSequence(lines);
+            assertThat(group.leader().counter("log_damaged_files_total")).isZero();
+        }
+    }
+
+    @Test
+    void aLeaderWithAStuckDiskHandsOver() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember stuck = group.leader();
+            stuck.syncTime = Duration.ofDays(1);
+
+            assertThat(group.write("meanwhile")).isNotSameAs(stuck);
+            stuck.syncTime = Duration.ZERO;
+            assertThat(group.settledLines()).contains("meanwhile");
+        }
+    }
+
+    @Test
+    void aMemberWithAFullDiskLeavesAndReturnsWithoutApplyingTwice() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember full = group.write("first");
+            full.diskIsFull = true;
+
+            assertThat(group.write("meanwhile")).isNotSameAs(full);
+            TestGroup.await("the fault", () -> full.counter("log_faults_total") > 0);
+            full.diskIsFull = false;
+            assertThat(group.settledLines()).contains("first", "meanwhile");
+            assertThat(full.member.failure()).isNotDone();
+        }
+    }
+
+    @Test
+    void healsEachKindOfCorruptFile() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String victim = group.othersThan(group.write("first").name).getFirst();
+            for (String names : List.of("log_.*", "snapshot.*", "raft-meta.*|format", ".*")) {
+                group.writeUntilCompacted();
+                List<String> lines = group.settledLines();
+                group.stop(victim);
+                for (Path file : Disks.files(group.disk(victim), names)) {
+                    Disks.corrupt(file, 0.5);
+                }
+
+                assertThat(group.startAll().settledLines()).as(names).containsSequence(lines);
+                assertThat(Disks.files(group.disk(victim), "damaged")).isEmpty();
+            }
+            assertThat(group.disk(victim).resolve("set-aside")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aSoleMemberWithDamageWaitsForTheOperator() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            List.of("first", "lost " + "x".repeat(1000), "last").forEach(group::write);
+            group.stopAll();
+            Disks.corrupt(Disks.files(group.disk("m0"), "log_.*").getFirst(), 0.5);
+
+            assertThat(group.start("m0").member.failure().join()).hasMessageContaining("records recover");
+            group.stopAll();
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, 1);
+            assertThat(group.startAll().leader().lines()).containsExactly("first", Ledger.RECOVERED);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package com.stagecast.relay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.raft.gate.Gate;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LostDiskTest {
+    enum Loss {
+        WIPED,
+        ROLLED_BACK
+    }
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({"3, WIPED", "3, ROLLED_BACK", "5, ROLLED_BACK"})
+    void keepsAWriteWhoseOnlySoundCopyIsAway(int size, Loss loss) throws IOException {
+        assertThat(afterLosingDisks(size, loss, Gate::new)).contains("acknowledged");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, WIPED", "3, ROLLED_BACK", "5, ROLLED_BACK"})
+    void losesThatWriteWithoutTheGate(int size, Loss loss) throws IOException {
+        assertThat(afterLosingDisks(size, loss, Gate::trusting)).doesNotContain("acknowledged");
+    }
+
+    /** A bare majority takes a write. Its leader is then away while the rest of it comes back without the write. */
+    private List<String> afterLosingDisks(int size, Loss loss, Supplier<Gate> gate) throws IOException {
+        try (TestGroup group = new TestGroup(root, size, gate).startAll()) {
+            group.settledLines();
+            group.stopAll();
+            for (String name : group.names()) {
+                Disks.copy(group.disk(name), group.disk("old-" + name));
+            }
+            group.startAll();
+            List<String> behind = group.names().subList(0, size / 2);
+            behind.forEach(group::isolate);
+            String leader = group.write("acknowledged").name;
+            group.isolate(leader);
+            List<String> victims = group.othersThan(leader).stream()
+                    .filter(name -> !behind.contains(name))
+                    .toList();
+            victims.forEach(group::stop);
+            for (String victim : victims) {
+                lose(group, victim, loss);
+                group.start(victim);
+            }
+            behind.forEach(group::reconnect);
+            if (gate.get().isCaughtUp()) {
+                group.write("usurped");
+            } else {
+                assertThat(group.electsSoon()).isFalse();
+            }
+            group.reconnect(leader);
+            return group.leader().lines();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refillsAFollowerUnderTheSameLeader(Loss loss) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String follower = group.othersThan(group.write("first").name).getFirst();
+            group.stop(follower);
+            Disks.copy(group.disk(follower), group.disk("old-" + follower));
+            group.startAll().write("second");
+            List<String> lines = group.settledLines();
+            group.stop(follower);
+            lose(group, follower, loss);
+
+            group.startAll();
+            TestGroup.await(
+                    "the same lines, with no further write",
+                    () -> group.get(follower).lines().equals(lines));
+        }
+    }
+
+    @Test
+    void refillsAWipedMemberFromASnapshotAndBoundsTheLog() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String follower = group.othersThan(group.write("first").name).getFirst();
+            group.writeUntilCompacted();
+            group.stop(follower);
+            assertThat(Disks.files(group.disk(follower), "log_0-.*")).isEmpty();
+            assertThat(Disks.files(group.disk(follower), "snapshot.*")).hasSize(2);
+            Disks.wipe(group.disk(follower));
+
+            List<String> lines = group.startAll().settledLines();
+            assertThat(lines).startsWith("first");
+            group.stopAll();
+            assertThat(group.startAll().settledLines()).containsSequence(lines);
+        }
+    }
+
+    @Test
+    void oneOfFiveRejoinsWhileAnotherIsGone() throws IOException {
+        try (TestGroup group = new TestGroup(root, 5).startAll()) {
+            List<String> followers = group.othersThan(group.write("first").name);
+            group.stop(followers.get(0));
+            group.stop(followers.get(1));
+            Disks.wipe(group.disk(followers.get(1)));
+            group.start(followers.get(1));
+            group.awaitReady();
+            group.stop(followers.get(2));
+
+            assertThat(group.settledLines()).startsWith("first");
+        }
+    }
+
+    private static void lose(TestGroup group, String name, Loss loss) throws IOException {
+        switch (loss) {
+            case WIPED -> Disks.wipe(group.disk(name));
+            case ROLLED_BACK -> Disks.copy(group.disk("old-" + name), group.disk(name));
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package com.stagecast.relay.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.raft.net.Member;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** One life of a {@link TortureMember}, seen from outside. */
+final class TortureProcess {
+    private final Process process;
+    private final PrintWriter orders;
+    private final BlockingQueue<String> answers = new LinkedBlockingQueue<>();
+
+    /** @param onAck takes a line and its place in the ledger, counted from 1 */
+    TortureProcess(
+            Path disk, String life, boolean gated, String name, List<Member> seeds, BiConsumer<String, Integer> onAck)
+            throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=2",
+                "-cp",
+                System.getProperty("java.class.path"),
+                TortureMember.class.getName(),
+                disk.toString(),
+                life,
+                Boolean.toString(gated),
+                name));
+        seeds.forEach(member -> command.add(member.name() + "=" + member.address()));
+        process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.appendTo(
+                        disk.resolveSibling(name + ".log").toFile()))
+                .start();
+        orders = new PrintWriter(process.outputWriter(UTF_8), true);
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> process.inputReader(UTF_8).lines().forEach(line -> {
+                    String[] words = line.split(" ", -1);
+                    if (words[0].equals("answer")) {
+                        answers.add(words[1]);
+                    } else if (words[0].equals("ack") && line.endsWith(" .")) {
+                        onAck.accept(words[1], Integer.parseInt(words[2]));
+                    }
+                }));
+    }
+
+    void tell(String order) {
+        orders.println(order);
+    }
+
+    String ask(String question) {
+        tell(question);
+        try {
+            return Objects.requireNonNull(answers.poll(1, TimeUnit.MINUTES), "no answer to " + question);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    void signal(String signal) throws IOException {
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                .start()
+                .onExit()
+                .join();
+    }
+
+    /** Leaves the pipe open, so that acknowledgements still in it are counted. */
+    void kill() {
+        process.toHandle().destroyForcibly();
+        process.onExit().join();
+    }
+}

@@ -1,0 +1,25 @@
+package com.stagecast.relay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each kind of fault once, unless the {@code torture.*} properties ask for more. */
+class TortureTest {
+    @Test
+    void losesNoAcknowledgedWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+        int members = Integer.getInteger("torture.members", 3);
+        long seed = Long.getLong("torture.seed", 1);
+        boolean gated = !Boolean.getBoolean("torture.trusting");
+        try (Torture torture = new Torture(root, members, gated, seed)) {
+            Torture.Result result = torture.run(Integer.getInteger("torture.faults", Torture.Fault.values().length));
+            System.out.println(members + " members, seed " + seed + ": " + result);
+
+            assertThat(result.acknowledged()).isPositive();
+            assertThat(result.lost()).isZero();
+        }
+    }
+}
