@@ -5,12 +5,15 @@ import com.stagecast.relay.cli.admin.EventsCommand;
 import com.stagecast.relay.cli.admin.FloorCommand;
 import com.stagecast.relay.cli.admin.RoomCommand;
 import com.stagecast.relay.cli.admin.WebhookCommand;
+import com.stagecast.relay.cli.audio.ListenCommand;
+import com.stagecast.relay.cli.audio.SpeakCommand;
 import com.stagecast.relay.cli.cluster.DownCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
 import com.stagecast.relay.cli.cluster.UpCommand;
 import com.stagecast.relay.cli.drill.DrillCommand;
+import com.stagecast.relay.cli.records.RecordsCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -46,6 +49,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ClusterCommand.class,
             NodeCommand.class,
             KeysCommand.class,
+            SpeakCommand.class,
+            ListenCommand.class,
+            RecordsCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

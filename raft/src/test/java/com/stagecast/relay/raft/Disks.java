@@ -1,6 +1,6 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.raft.store.Segments;
+import com.stagecast.relay.raft.store.Internals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +50,7 @@ final class Disks {
     static void tear(Path directory) throws IOException {
         for (Path file : files(directory, "log_inprogress_.*")) {
             byte[] bytes = Files.readAllBytes(file);
-            int end = Segments.soundBytes(file);
+            int end = Internals.soundBytes(file);
             if (end > 0 && end + 3 < bytes.length && usedLength(bytes) <= end) {
                 System.arraycopy(new byte[] {100, 8, 1}, 0, bytes, end, 3);
                 Files.write(file, bytes);

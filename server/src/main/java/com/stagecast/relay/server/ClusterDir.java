@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -145,6 +146,11 @@ public record ClusterDir(Path path) {
 
     public Path data(String node) {
         return path.resolve("data").resolve(node);
+    }
+
+    /** Where a node keeps its copy of the registry, or of its cell's directory. */
+    public Path records(String node, Role role) {
+        return data(node).resolve(role.name().toLowerCase(Locale.ROOT));
     }
 
     private Path relayUrlFile() {

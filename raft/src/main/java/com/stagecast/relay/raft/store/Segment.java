@@ -11,9 +11,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readable start of one of Ratis's log files. Ratis's own reader cannot say where the damage begins or what follows
@@ -25,10 +28,12 @@ record Segment(Path file, long first, List<LogEntryProto> entries, int soundByte
     static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
 
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+    /** Every entry starts with its term. Looking for that first makes a search through garbage quick. */
+    private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
     enum Ending {
         CLEAN,
-        /** The last write did not finish, so it was never acknowledged. */
+        /** Garbage with no sound entry after it: a write that did not finish, and so was never acknowledged. */
         TORN,
         DAMAGED
     }
@@ -42,23 +47,20 @@ record Segment(Path file, long first, List<LogEntryProto> entries, int soundByte
         long first = Long.parseLong(name.group(open ? 1 : 2));
         byte[] bytes = Files.readAllBytes(file);
         List<LogEntryProto> entries = new ArrayList<>();
-        int sound = 0;
-        int end = HEADER.length;
-        if (bytes.length >= end && Arrays.equals(bytes, 0, end, HEADER, 0, end)) {
-            do {
-                sound = end;
-                end = endOfEntry(bytes, sound);
-            } while (readEntry(bytes, sound, end, first + entries.size(), entries));
+        int sound = bytes.length >= HEADER.length && Arrays.equals(bytes, 0, HEADER.length, HEADER, 0, HEADER.length)
+                ? HEADER.length
+                : 0;
+        for (LogEntryProto entry = entryAt(bytes, sound);
+                entry != null && entry.getIndex() == first + entries.size();
+                entry = entryAt(bytes, sound)) {
+            entries.add(entry);
+            sound += CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
         }
-        Ending ending;
-        if (!open) {
-            ending = first + entries.size() - 1 == Long.parseLong(name.group(3)) ? Ending.CLEAN : Ending.DAMAGED;
-        } else {
-            ending = isZeroFrom(bytes, end) ? Ending.CLEAN : Ending.DAMAGED;
-        }
-        if (ending == Ending.CLEAN && !isZeroFrom(bytes, sound)) {
-            ending = Ending.TORN;
-        }
+        boolean padded = isZeroFrom(bytes, sound);
+        boolean whole = open
+                ? padded || IntStream.range(sound, bytes.length).allMatch(at -> entryAt(bytes, at) == null)
+                : first + entries.size() - 1 == Long.parseLong(name.group(3));
+        Ending ending = !whole ? Ending.DAMAGED : padded ? Ending.CLEAN : Ending.TORN;
         return new Segment(file, first, entries, sound, ending);
     }
 
@@ -67,34 +69,20 @@ record Segment(Path file, long first, List<LogEntryProto> entries, int soundByte
     }
 
     /** An entry is a varint length, that many bytes, and a CRC-32C of both. Zeros pad the file. */
-    private static int endOfEntry(byte[] bytes, int start) {
+    private static @Nullable LogEntryProto entryAt(byte[] bytes, int start) {
         try {
             CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
             int length = in.readRawVarint32();
-            boolean possible = length > 0 && length <= DataDirectory.MAX_ENTRY_BYTES;
-            return possible ? start + in.getTotalBytesRead() + length + Integer.BYTES : start;
-        } catch (IOException cutShort) {
-            return start + Integer.BYTES;
-        }
-    }
-
-    private static boolean readEntry(byte[] bytes, int start, int end, long index, List<LogEntryProto> into) {
-        int length = end - start - Integer.BYTES;
-        if (length <= 0 || end > bytes.length) {
-            return false;
-        }
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, start, length);
-        if ((int) crc.getValue() != ByteBuffer.wrap(bytes).getInt(start + length)) {
-            return false;
-        }
-        try {
-            CodedInputStream in = CodedInputStream.newInstance(bytes, start, length);
-            in.readRawVarint32();
-            LogEntryProto entry = LogEntryProto.parseFrom(in);
-            return entry.getIndex() == index && into.add(entry);
+            int body = start + in.getTotalBytesRead();
+            if (length <= 0 || length > bytes.length - body - Integer.BYTES || bytes[body] != TERM_TAG) {
+                return null;
+            }
+            CRC32C crc = new CRC32C();
+            crc.update(bytes, start, body + length - start);
+            boolean sound = (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(body + length);
+            return sound ? LogEntryProto.parser().parseFrom(bytes, body, length) : null;
         } catch (IOException notAnEntry) {
-            return false;
+            return null;
         }
     }
 

@@ -144,7 +144,7 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private ReplicatedLog.Opener log(Role role, NodeContext context) {
-        Path folder = dir.data(config.name()).resolve(label(role));
+        Path folder = dir.records(config.name(), role);
         RaftMember member = keep(new RaftMember(context, role, config.bind(), folder, hooks.impairment(role)));
         health.readyWhen(label(role) + " has no leader, or is catching up", member::isReady);
         var _ = member.failure().thenAccept(failure::complete);

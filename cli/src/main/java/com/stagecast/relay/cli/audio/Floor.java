@@ -1,0 +1,63 @@
+package com.stagecast.relay.cli.audio;
+
+import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a speaker is being heard, told on the speaker's thread and waited for on another. */
+final class Floor implements SpeakerEvents {
+    private boolean granted;
+    private boolean connected;
+    private @Nullable Reason ended;
+
+    @Override
+    public synchronized void onFloor(long grant) {
+        granted = grant != 0;
+        notifyAll();
+    }
+
+    @Override
+    public synchronized void onLanes(int lanes) {
+        connected = lanes > 0;
+        notifyAll();
+    }
+
+    @Override
+    public synchronized void onEnded(Reason reason) {
+        ended = reason;
+        notifyAll();
+    }
+
+    synchronized boolean isHeld() {
+        return granted && connected && ended == null;
+    }
+
+    synchronized void await(Duration patience, PrintWriter progress) throws InterruptedException {
+        Duration quietly = Duration.ofSeconds(1);
+        if (awaitFor(quietly)) {
+            return;
+        }
+        progress.println(connected ? "Waiting to be granted the floor..." : "Connecting...");
+        if (!awaitFor(patience.minus(quietly))) {
+            throw new Failure(
+                    connected
+                            ? "this speaker does not have the floor; 'stagecast floor grant' gives it"
+                            : "no broker answers; is the cluster up, does the room exist, and does UDP get through?");
+        }
+    }
+
+    private synchronized boolean awaitFor(Duration limit) throws InterruptedException {
+        long endNs = System.nanoTime() + limit.toNanos();
+        while (!isHeld() && ended == null && endNs - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, endNs - System.nanoTime());
+        }
+        if (ended != null) {
+            throw new Failure(Causes.explain(ended));
+        }
+        return isHeld();
+    }
+}

@@ -1,0 +1,126 @@
+package com.stagecast.relay.cli.audio;
+
+import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.ogg.OpusWriter;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.Listener;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.run.ClientLoop;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "listen",
+        description = "Record a room as Ogg Opus, from its first frame until Ctrl-C, --seconds or the room's end.",
+        footer = {"", "To a loudspeaker:", "  stagecast listen --room final --out - | ffplay -nodisp -f ogg -"})
+public final class ListenCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final long FINISH_WITHIN_S = 3;
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    private final JoinOptions join = new JoinOptions();
+
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "The file, or - for standard output.")
+    private String file = "";
+
+    @Option(names = "--cell", description = "The cell to try first.")
+    private String cell = "";
+
+    @Option(names = "--seconds", description = "Stop this long after joining.")
+    private double seconds = Double.POSITIVE_INFINITY;
+
+    private volatile boolean interrupted;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (!(seconds > 0)) {
+            throw new IllegalArgumentException("--seconds must be more than 0");
+        }
+        Duration patience = join.patience();
+        String token = join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
+        Inbox inbox = new Inbox(spec.commandLine().getErr());
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            interrupted = true;
+            finished.completeOnTimeout(null, FINISH_WITHIN_S, TimeUnit.SECONDS).join();
+        }));
+        try (Listener _ = Listener.join(join.url(), token, ListenerOptions.DEFAULT.preferring(cell), inbox)) {
+            // Only then is the file opened, so that a failed join does not wipe an earlier recording.
+            if (awaitSeat(inbox, patience)) {
+                record(inbox);
+            }
+        } finally {
+            finished.complete(null);
+        }
+        Inbox.Status status = inbox.status();
+        if (status.state() == ListenerState.ENDED
+                && status.cause() != Cause.LEFT
+                && status.cause() != Cause.ROOM_ENDED) {
+            throw new Failure(Causes.explain(status.cause()));
+        }
+        return 0;
+    }
+
+    private boolean awaitSeat(Inbox inbox, Duration patience) throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (inbox.status().state() == ListenerState.JOINING && !interrupted) {
+            if (System.nanoTime() - startNs > patience.toNanos()) {
+                throw new Failure(Causes.explain(inbox.status().cause()));
+            }
+            Thread.sleep(POLL);
+        }
+        return inbox.status().state() != ListenerState.ENDED && !interrupted;
+    }
+
+    private void record(Inbox inbox) throws IOException, InterruptedException {
+        boolean piped = file.equals("-");
+        OutputStream out = piped ? new FileOutputStream(FileDescriptor.out) : Files.newOutputStream(Path.of(file));
+        OpusWriter writer = new OpusWriter(out, ThreadLocalRandom.current().nextInt());
+        Recording recording = new Recording(writer);
+        long startNs = System.nanoTime();
+        try (writer) {
+            while (!interrupted && (System.nanoTime() - startNs) / 1e9 < seconds) {
+                Frame frame = inbox.poll(POLL);
+                if (frame != null) {
+                    recording.add(frame);
+                } else if (inbox.status().state() == ListenerState.ENDED) {
+                    break;
+                } else if (piped) {
+                    recording.catchUp(ClientLoop.fromNanoTime(System.nanoTime()));
+                }
+                if (piped) {
+                    writer.flush();
+                }
+            }
+        }
+        PrintWriter progress = spec.commandLine().getErr();
+        progress.printf("Heard %d packets over %.2f s.%n", recording.packets(), writer.endUs() / 1e6);
+        if (recording.notOpus() + inbox.overflowed() > 0) {
+            progress.printf(
+                    "Left out %d that were not Opus, and %d that the output was too slow for.%n",
+                    recording.notOpus(), inbox.overflowed());
+        }
+    }
+}

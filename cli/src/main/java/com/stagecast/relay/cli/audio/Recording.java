@@ -1,0 +1,66 @@
+package com.stagecast.relay.cli.audio;
+
+import com.stagecast.relay.cli.ogg.OpusWriter;
+import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Puts what a listener hears on one timeline, which starts at the first frame and keeps every pause at its length. */
+final class Recording {
+    /** A longer loss is left silent, since concealment soon sounds worse. */
+    private static final long MAX_CONCEALED_US = 120_000;
+
+    private final OpusWriter out;
+    private @Nullable Frame last;
+    private long lastStartUs;
+    private long packets;
+    private long notOpus;
+
+    Recording(OpusWriter out) {
+        this.out = out;
+    }
+
+    void add(Frame frame) throws IOException {
+        try {
+            Opus.durationUs(frame.payload());
+        } catch (MalformedException e) {
+            notOpus++;
+            return;
+        }
+        if (last != null) {
+            long byClockUs = (frame.captureNs() - last.captureNs()) / 1000;
+            long byMediaUs = frame.mediaUs() - last.mediaUs();
+            // The speaker's own timeline is exact, but each take has its own, and a take's first frame can be lost.
+            boolean sameTake = frame.grant() == last.grant()
+                    && !frame.startsTake()
+                    && byMediaUs >= 0
+                    && Math.abs(byMediaUs - byClockUs) < Timing.MAX_AGE_NS / 1000;
+            lastStartUs = sameTake ? lastStartUs + byMediaUs : Math.max(lastStartUs + byClockUs, out.endUs());
+            if (sameTake && frame.sequence() > last.sequence() + 1 && lastStartUs - out.endUs() <= MAX_CONCEALED_US) {
+                out.concealUntil(lastStartUs);
+            }
+            out.silenceUntil(lastStartUs);
+        }
+        out.write(frame.payload());
+        last = frame;
+        packets++;
+    }
+
+    /** Writes the silence that no frame can fill any more, so that a live player does not get it all afterwards. */
+    void catchUp(long nowNs) throws IOException {
+        if (last != null) {
+            out.silenceUntil(lastStartUs + (nowNs - Timing.MAX_AGE_NS - last.captureNs()) / 1000);
+        }
+    }
+
+    long packets() {
+        return packets;
+    }
+
+    long notOpus() {
+        return notOpus;
+    }
+}

@@ -1,0 +1,118 @@
+package com.stagecast.relay.cli.audio;
+
+import com.stagecast.relay.cli.ogg.BadAudioException;
+import com.stagecast.relay.cli.ogg.OpusReader;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.sdk.Speaker;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "speak",
+        description = "Speak an Ogg Opus file or pipe into a room, at its own pace, once the floor is granted.",
+        footer = {
+            "",
+            "From a microphone:",
+            "  ffmpeg -f pulse -i default -c:a libopus -page_duration 20000 \\",
+            "    -flush_packets 1 -f ogg - | stagecast speak --room final --live -"
+        })
+public final class SpeakCommand implements Callable<Integer> {
+    /** Input that is later than this has paused. Less is jitter, and is made up for. */
+    private static final Duration MAX_LAG = Duration.ofMillis(100);
+
+    /** Time for the last frames to be sent again if they were lost. */
+    private static final Duration LINGER = Duration.ofMillis(300);
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    private final JoinOptions join = new JoinOptions();
+
+    @Parameters(paramLabel = "FILE", description = "An Ogg Opus file, or - for standard input.")
+    private String file = "";
+
+    @Option(names = "--live", description = "Skip what a pipe has gathered while waiting for the floor.")
+    private boolean live;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        boolean piped = file.equals("-");
+        if (!piped && Files.isDirectory(Path.of(file))) {
+            throw new IllegalArgumentException(file + " is a folder");
+        }
+        if (live && !piped) {
+            throw new IllegalArgumentException("--live is for a pipe: give - in place of the file");
+        }
+        try (InputStream in = piped ? System.in : Files.newInputStream(Path.of(file))) {
+            if (!piped && Files.isRegularFile(Path.of(file))) {
+                check(Path.of(file));
+            }
+            speak(in);
+            return 0;
+        } catch (BadAudioException e) {
+            throw new IllegalArgumentException(
+                    "cannot speak " + (piped ? "standard input" : file) + ": " + e.getMessage()
+                            + ".\nThis makes a file that works: ffmpeg -i INPUT -vn -ac 1 -c:a libopus -b:a 32k speech.opus",
+                    e);
+        }
+    }
+
+    /** So that a room hears all of a file or none of it. */
+    private static void check(Path path) throws IOException {
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+            OpusReader reader = new OpusReader(in);
+            while (reader.next() != null) {
+                // Reading is the check.
+            }
+        }
+    }
+
+    private void speak(InputStream in) throws IOException, InterruptedException {
+        PrintWriter progress = spec.commandLine().getErr();
+        Duration patience = join.patience();
+        OpusReader reader = new OpusReader(in);
+        Floor floor = new Floor();
+        long packets = 0;
+        long spokenUs = 0;
+        try (Speaker speaker = Speaker.connect(join.url(), join.token(Claims.Access.SPEAKER, "caster"), floor)) {
+            long originNs = 0;
+            boolean flowing = false;
+            for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
+                long startNs = packet.startUs() * 1000;
+                if (flowing) {
+                    TimeUnit.NANOSECONDS.sleep(originNs + startNs - System.nanoTime());
+                }
+                if (!floor.isHeld()) {
+                    flowing = false;
+                    floor.await(patience, progress);
+                }
+                if (!flowing && live && in.available() > 0) {
+                    continue;
+                }
+                if (!flowing || System.nanoTime() - (originNs + startNs) > MAX_LAG.toNanos()) {
+                    originNs = System.nanoTime() - startNs;
+                    flowing = true;
+                }
+                speaker.send(packet.bytes(), packet.durationUs(), originNs + startNs);
+                packets++;
+                spokenUs += packet.durationUs();
+            }
+            Thread.sleep(LINGER);
+        }
+        progress.printf("Spoke %.2f s in %d packets.%n", spokenUs / 1e6, packets);
+    }
+}

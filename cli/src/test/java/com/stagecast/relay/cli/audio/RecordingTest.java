@@ -1,0 +1,92 @@
+package com.stagecast.relay.cli.audio;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.cli.ogg.OpusReader;
+import com.stagecast.relay.cli.ogg.OpusWriter;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecordingTest {
+    /** 20 ms, and longer than any filling. */
+    private static final byte[] SPEECH = {0x48, 1, 2, 3, 4};
+
+    private final ByteArrayOutputStream file = new ByteArrayOutputStream();
+    private final OpusWriter writer = new OpusWriter(file, 1);
+    private final Recording recording = new Recording(writer);
+
+    @Test
+    void followsTheSpeakersTimelineWhateverTheClockJitters() throws IOException {
+        recording.add(frame(1, 10, 5000, 70_000));
+        recording.add(frame(1, 11, 5020, 70_031));
+        recording.add(frame(1, 12, 8055, 73_049));
+
+        assertThat(startsMs(SPEECH.length)).containsExactly(0L, 20L, 3055L);
+    }
+
+    @Test
+    void placesTheNextSpeakerByTheClockAndNeverOverlaps() throws IOException {
+        recording.add(frame(1, 10, 5000, 70_000));
+        recording.add(frame(2, 1, 0, 71_500));
+        recording.add(frame(3, 1, 0, 71_505));
+        recording.add(frame(3, 2, 20, 71_525));
+
+        assertThat(startsMs(SPEECH.length)).containsExactly(0L, 1500L, 1520L, 1540L);
+    }
+
+    @Test
+    void noticesANewTakeWhoseFirstFrameWasLost() throws IOException {
+        recording.add(frame(1, 10, 0, 70_000));
+        recording.add(frame(1, 9000, 20, 75_000));
+
+        assertThat(startsMs(SPEECH.length)).containsExactly(0L, 5000L);
+    }
+
+    @Test
+    void marksLostFramesForTheDecoderToHide() throws IOException {
+        recording.add(frame(1, 10, 0, 70_000));
+        recording.add(frame(1, 13, 60, 70_060));
+
+        assertThat(startsMs(1)).containsExactly(20L, 40L);
+    }
+
+    @Test
+    void writesALivePauseAsItPassesYetLeavesRoomForFramesOnTheWay() throws IOException {
+        recording.add(frame(1, 10, 0, 70_000));
+        recording.catchUp(72_000_000_000L);
+        assertThat(writer.endUs()).isEqualTo(1_600_000);
+        recording.add(frame(1, 11, 1700, 71_700));
+
+        assertThat(startsMs(SPEECH.length)).containsExactly(0L, 1700L);
+    }
+
+    @Test
+    void countsFramesThatAreNotOpus() throws IOException {
+        recording.add(new Frame(1, 1, true, 0, 20_000, 0, Lane.A, 1, new byte[0]));
+
+        assertThat(recording.notOpus()).isOne();
+        assertThat(startsMs(SPEECH.length)).isEmpty();
+    }
+
+    private static Frame frame(long grant, long sequence, long mediaMs, long captureMs) {
+        return new Frame(grant, sequence, false, mediaMs * 1000, 20_000, captureMs * 1_000_000, Lane.A, 1, SPEECH);
+    }
+
+    private List<Long> startsMs(int ofPacketsThisLong) throws IOException {
+        writer.close();
+        OpusReader reader = new OpusReader(new ByteArrayInputStream(file.toByteArray()));
+        List<Long> starts = new ArrayList<>();
+        for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
+            if (packet.bytes().length == ofPacketsThisLong) {
+                starts.add(packet.startUs() / 1000);
+            }
+        }
+        return starts;
+    }
+}

@@ -1,0 +1,126 @@
+package com.stagecast.relay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Internals;
+import com.stagecast.relay.raft.store.Repair;
+import com.stagecast.relay.raft.store.Reseed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The fixture was written by format 1. It must never be written again: a new format gets a new one beside it. */
+class StoredFormatTest {
+    private static final Path FIXTURE = Path.of("src/test/resources/format-1");
+    private static final List<String> LINES =
+            IntStream.range(0, 60).mapToObj(i -> "line" + i).toList();
+
+    @TempDir
+    Path root;
+
+    private Path disk;
+
+    @BeforeEach
+    void copyFixture() throws IOException {
+        disk = root.resolve("m0");
+        Disks.copy(FIXTURE.resolve("member"), disk);
+    }
+
+    @Test
+    void startsFromADirectoryOfFormat1() {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            assertThat(group.leader().lines()).isEqualTo(LINES);
+        }
+    }
+
+    @Test
+    void restoresABackupOfFormat1() throws IOException {
+        Disks.wipe(disk);
+        Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve("backup")));
+        Reseed.restore(disk, TestMember.GROUP, backup, 1);
+
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            assertThat(group.leader().lines()).containsSequence(LINES).endsWith(Ledger.RECOVERED);
+        }
+    }
+
+    @Test
+    void refusesTheDataOfAnotherGroupOrALaterFormat() throws IOException {
+        Group registry = new Group(Role.REGISTRY, "");
+        Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve("backup")));
+        assertThatThrownBy(() -> DataDirectory.open(disk, registry)).hasMessageContaining("holds directory/east");
+        assertThatThrownBy(() -> Reseed.restore(root.resolve("new"), registry, backup, 1))
+                .hasMessageContaining("not registry");
+
+        Files.writeString(disk.resolve("format"), Internals.label(2, TestMember.GROUP.name()));
+        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 2");
+    }
+
+    @Test
+    void refusesABackupWithAnyByteWrongOrMissing() throws IOException {
+        byte[] good = Files.readAllBytes(FIXTURE.resolve("backup"));
+        for (int at = 0; at < good.length; at++) {
+            byte[] flipped = good.clone();
+            flipped[at] ^= 1;
+            byte[] cut = Arrays.copyOf(good, at);
+
+            assertThatThrownBy(() -> Archive.read(flipped)).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> Archive.read(cut)).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void repairLeavesAnUnbrokenHistoryAndOwnsUpToAllButALastEntry() throws IOException {
+        long lastIndex = repair().last().getIndex();
+        for (int seed = 0; seed < 200; seed++) {
+            Disks.copy(FIXTURE.resolve("member"), disk);
+            damageSomeFiles(new Random(seed));
+            Repair.Contents repaired = repair();
+            Repair.Contents again = repair();
+
+            long end = repaired.last().getIndex();
+            assertThat(repaired.entries())
+                    .as("seed %d", seed)
+                    .map(LogEntryProto::getIndex)
+                    .isEqualTo(LongStream.rangeClosed(end - repaired.entries().size() + 1, end)
+                            .boxed()
+                            .toList());
+            assertThat(end >= lastIndex - 1 || !repaired.findings().isEmpty())
+                    .as("seed %d", seed)
+                    .isTrue();
+            assertThat(repaired.term())
+                    .as("seed %d", seed)
+                    .isGreaterThanOrEqualTo(repaired.last().getTerm());
+            assertThat(again.last()).as("seed %d", seed).isEqualTo(repaired.last());
+            assertThat(again.findings()).as("seed %d", seed).isEmpty();
+        }
+    }
+
+    private void damageSomeFiles(Random random) throws IOException {
+        for (Path file : Disks.files(disk, ".*")) {
+            if (random.nextInt(5) == 0) {
+                Disks.corrupt(file, random.nextDouble());
+            }
+        }
+    }
+
+    private Repair.Contents repair() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(disk, TestMember.GROUP)) {
+            return Repair.run(directory);
+        }
+    }
+}
