@@ -9,12 +9,12 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /** The symmetric signature of the Standard Webhooks specification, which stock libraries check. */
-final class WebhookSignature {
+public final class WebhookSignature {
     private static final String ALGORITHM = "HmacSHA256";
 
     private WebhookSignature() {}
 
-    static String of(String secret, String id, long unixSeconds, byte[] body) {
+    public static String of(String secret, String id, long unixSeconds, byte[] body) {
         byte[] key = Base64.getDecoder().decode(secret.substring(Read.Webhook.SECRET_PREFIX.length()));
         try {
             Mac mac = Mac.getInstance(ALGORITHM);

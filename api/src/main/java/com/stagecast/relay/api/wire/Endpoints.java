@@ -46,9 +46,9 @@ public final class Endpoints {
             Endpoint.of("PUT /v1/webhooks/{name}", Write.PutWebhook.class, Write.Change.class),
             Endpoint.of("DELETE /v1/webhooks/{name}", Write.RemoveWebhook.class, Write.Change.class),
             Endpoint.of("GET /v1/cluster", Read.GetCluster.class, ClusterInfo.class),
-            Endpoint.of("PUT /v1/cells/{cell}", Write.PutCell.class, Write.Change.class)
+            Endpoint.of("PUT /v1/cells/{name}", Write.PutCell.class, Write.Change.class)
                     .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),
-            Endpoint.of("DELETE /v1/cells/{cell}", Write.RemoveCell.class, Write.Change.class),
+            Endpoint.of("DELETE /v1/cells/{name}", Write.RemoveCell.class, Write.Change.class),
             Endpoint.of("PUT /v1/cells/{name}/drain", Write.Drain.class, Write.Change.class)
                     .withFixed("target", "cell"),
             Endpoint.of("DELETE /v1/cells/{name}/drain", Write.CancelDrain.class, Write.Change.class)
@@ -56,7 +56,7 @@ public final class Endpoints {
             Endpoint.of("PUT /v1/nodes/{name}", Write.PutNode.class, Write.Change.class)
                     .withDefaults(Map.of("cell", "", "lane", "a", "spare", false, "region", "", "seats", 0))
                     .withFixed("drain_by_ms", 0),
-            Endpoint.of("DELETE /v1/nodes/{node}", Write.RemoveNode.class, Write.Change.class),
+            Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)
                     .withFixed("target", "node"),
             Endpoint.of("DELETE /v1/nodes/{name}/drain", Write.CancelDrain.class, Write.Change.class)

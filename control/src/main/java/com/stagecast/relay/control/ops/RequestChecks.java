@@ -71,12 +71,12 @@ public final class RequestChecks {
             case Write.RemoveParticipant w ->
                 new Write.RemoveParticipant(Names.room(w.room()), Names.participant(w.participant()));
             case Write.PutNode w -> new Write.PutNode(node(w.node()));
-            case Write.RemoveNode w -> new Write.RemoveNode(Names.node(w.node()));
+            case Write.RemoveNode w -> new Write.RemoveNode(Names.node(w.name()));
             case Write.PutCell w -> {
                 require(w.weight() >= 0 && w.weight() <= MAX_WEIGHT, "a weight is from 0 to " + MAX_WEIGHT);
-                yield new Write.PutCell(Names.cell(w.cell()), w.weight());
+                yield new Write.PutCell(Names.cell(w.name()), w.weight());
             }
-            case Write.RemoveCell w -> new Write.RemoveCell(Names.cell(w.cell()));
+            case Write.RemoveCell w -> new Write.RemoveCell(Names.cell(w.name()));
             case Write.Drain w -> {
                 require(w.withinMs() >= 0 && w.withinMs() <= MAX_DRAIN_MS, "a drain takes from 0 to 24 hours");
                 yield new Write.Drain(w.target(), target(w.target(), w.name()), w.withinMs());

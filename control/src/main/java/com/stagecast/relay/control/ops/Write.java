@@ -48,13 +48,13 @@ public sealed interface Write<A> extends Request<A> {
     /** Adds a node, and its cell if that is new, or changes the address, place or seats of one. */
     record PutNode(Node node) implements Write<Change> {}
 
-    record RemoveNode(String node) implements Write<Change> {}
+    record RemoveNode(String name) implements Write<Change> {}
 
     /** Adds a cell, or sets its weight. */
-    record PutCell(String cell, int weight) implements Write<Change> {}
+    record PutCell(String name, int weight) implements Write<Change> {}
 
     /** Removes a cell together with its nodes. */
-    record RemoveCell(String cell) implements Write<Change> {}
+    record RemoveCell(String name) implements Write<Change> {}
 
     /** Moves a voice server's or a cell's listeners, or a broker's slots, elsewhere within a time. */
     record Drain(Target target, String name, long withinMs) implements Write<Change> {}

@@ -182,9 +182,9 @@ public final class RegistryState implements ReplicatedState {
                 case Write.RemoveParticipant w ->
                     new Result.RoomIs(rooms.removeParticipant(w.room(), w.participant(), atMs));
                 case Write.PutNode w -> change(() -> cluster.putNode(w.node()));
-                case Write.RemoveNode w -> change(() -> cluster.removeNode(w.node()));
-                case Write.PutCell w -> change(() -> cluster.putCell(w.cell(), w.weight()));
-                case Write.RemoveCell w -> change(() -> cluster.removeCell(w.cell(), atMs));
+                case Write.RemoveNode w -> change(() -> cluster.removeNode(w.name()));
+                case Write.PutCell w -> change(() -> cluster.putCell(w.name(), w.weight()));
+                case Write.RemoveCell w -> change(() -> cluster.removeCell(w.name(), atMs));
                 case Write.Drain w -> change(() -> cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
                 case Write.CancelDrain w -> change(() -> cluster.drain(w.target(), w.name(), 0));
                 case Write.PutWebhook w ->

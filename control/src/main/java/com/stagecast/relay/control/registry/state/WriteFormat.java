@@ -28,9 +28,9 @@ final class WriteFormat {
             case Write.RevokeFloor w -> out.u8(5).text(w.room()).u64(w.expectedGrant());
             case Write.RemoveParticipant w -> out.u8(6).text(w.room()).text(w.participant());
             case Write.PutNode w -> Entry.write(out.u8(7), w.node());
-            case Write.RemoveNode w -> out.u8(8).text(w.node());
-            case Write.PutCell w -> out.u8(9).text(w.cell()).varint(w.weight());
-            case Write.RemoveCell w -> out.u8(10).text(w.cell());
+            case Write.RemoveNode w -> out.u8(8).text(w.name());
+            case Write.PutCell w -> out.u8(9).text(w.name()).varint(w.weight());
+            case Write.RemoveCell w -> out.u8(10).text(w.name());
             case Write.Drain w -> out.u8(11).choice(w.target()).text(w.name()).varint(w.withinMs());
             case Write.CancelDrain w -> out.u8(12).choice(w.target()).text(w.name());
             case Write.PutWebhook w -> out.u8(13).text(w.name()).text(w.url());

@@ -1,0 +1,296 @@
+package com.stagecast.relay.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.api.webhook.WebhookSignature;
+import com.stagecast.relay.api.wire.Endpoint;
+import com.stagecast.relay.api.wire.Endpoints;
+import com.stagecast.relay.api.wire.Json;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.host.http.HttpServer;
+import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class ApiTest {
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private SoloRegistry registry;
+    private ApiClient client;
+
+    private record Reply(int status, JsonNode body) {}
+
+    @BeforeEach
+    void start() throws IOException {
+        registry = new SoloRegistry();
+        client = new ApiClient(List.of(registry.url()), registry::adminToken, null);
+    }
+
+    @AfterEach
+    void stop() {
+        client.close();
+        http.shutdownNow();
+        registry.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"finale é", "決勝", "100% a+b", "a/b?c#d", "%2F", "<b>\"&"})
+    void meansTheSameRoomInPathsQueriesAndBodies(String name) {
+        RoomInfo created = ok(new Write.CreateRoom(name));
+
+        assertThat(created.name()).isEqualTo(name);
+        assertThat(ok(new Read.GetRoom(name))).isEqualTo(created);
+        assertThat(ok(new Read.ListEvents(name, 0, 10)).events()).hasSize(1);
+    }
+
+    @Test
+    void takesBothSpellingsOfAnAccentAsOneName() {
+        assertThat(ok(new Write.CreateRoom("cafe\u0301"))).isEqualTo(ok(new Read.GetRoom("caf\u00e9")));
+    }
+
+    @Test
+    void appliesAWriteOnceUnderItsKey() throws Exception {
+        Reply first = send("POST", "/v1/rooms", "{\"room\": \"final\"}", "Idempotency-Key", "k");
+        ok(new Write.EndRoom("final"));
+
+        assertThat(first.status()).isEqualTo(201);
+        assertThat(send("POST", "/v1/rooms", "{\"room\": \"final\"}", "Idempotency-Key", "k"))
+                .isEqualTo(first);
+        assertThat(send("POST", "/v1/rooms", "{\"room\": \"other\"}", "Idempotency-Key", "k")
+                        .status())
+                .isEqualTo(422);
+        assertThat(ok(new Read.ListRooms("", 10)).rooms()).isEmpty();
+    }
+
+    @Test
+    void passesTheFloorOnlyFromTheExpectedGrant() {
+        ok(new Write.CreateRoom("final"));
+        long grant = ok(new Write.GrantFloor("final", "ann", 0)).floor().grant();
+
+        assertThat(problem(new Write.GrantFloor("final", "bob", 0))).isEqualTo(Problem.GRANT_CHANGED);
+        assertThat(problem(new Write.RevokeFloor("final", 0))).isEqualTo(Problem.GRANT_CHANGED);
+        assertThat(ok(new Write.RevokeFloor("final", grant)).floor().speaker()).isEmpty();
+    }
+
+    @Test
+    void pagesThroughRooms() {
+        List.of("c", "a", "b").forEach(name -> ok(new Write.CreateRoom(name)));
+
+        Read.RoomPage first = ok(new Read.ListRooms("", 2));
+        Read.RoomPage last = ok(new Read.ListRooms(first.next(), 2));
+
+        assertThat(first.rooms()).extracting(RoomInfo::name).containsExactly("a", "b");
+        assertThat(last.rooms()).extracting(RoomInfo::name).containsExactly("c");
+        assertThat(last.next()).isEmpty();
+    }
+
+    @Test
+    void addsDrainsAndRemovesCellsAndNodes() {
+        ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
+        ok(new Write.PutCell("west", 7));
+        ok(new Write.Drain(Write.Target.CELL, "west", 1000));
+        ok(new Write.Drain(Write.Target.NODE, "west-1", 1000));
+        ok(new Write.CancelDrain(Write.Target.NODE, "west-1"));
+        ClusterInfo cluster = ok(new Read.GetCluster());
+
+        assertThat(cluster.cells().getLast().weight()).isEqualTo(7);
+        assertThat(cluster.cells().getLast().drainByMs()).isPositive();
+        assertThat(cluster.nodes().getLast().drainByMs()).isZero();
+        assertThat(cluster.nodes().getLast().health()).isEqualTo(ClusterInfo.Health.UNKNOWN);
+
+        ok(new Write.RemoveCell("west"));
+        assertThat(problem(new Write.RemoveNode("west-1"))).isEqualTo(Problem.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            POST   | /v1/rooms                | {"room": "x"                        | 400 | not JSON
+            POST   | /v1/rooms                | ["x"]                               | 400 | not a JSON object
+            POST   | /v1/rooms                | {}                                  | 400 | "room" is missing
+            POST   | /v1/rooms                | {"room": "x", "colour": 1}          | 400 | unknown field "colour"
+            POST   | /v1/rooms                | {"room": "x", "room": "y"}          | 400 | Duplicate
+            POST   | /v1/rooms                | {"room": 7}                         | 400 | "room" must be a string
+            POST   | /v1/rooms                | {"room": null}                      | 400 | "room" must be a string
+            POST   | /v1/rooms                | {"room": " x"}                      | 400 | space
+            POST   | /v1/rooms                | {"room": "x", "handoff": "slow"}    | 400 | one of [barrier, fast]
+            POST   | /v1/rooms                | {"room": "x", "cells": [null]}      | 400 | "cells" must be a list
+            POST   | /v1/rooms                | {"room": "x", "cells": ["mars"]}    | 400 | no cell "mars"
+            POST   | /v1/rooms?room=x         | {"room": "x"}                       | 400 | no query
+            GET    | /v1/rooms?limit=1001     | ``                                  | 400 | from 1 to 1000
+            GET    | /v1/rooms?limit=ten      | ``                                  | 400 | whole number
+            GET    | /v1/rooms?limit=1&limit=2| ``                                  | 400 | more than once
+            GET    | /v1/rooms/x              | ``                                  | 404 | no room "x"
+            GET    | /v1/rooms/%FF            | ``                                  | 400 | UTF-8
+            DELETE | /v1/rooms/x/floor        | {"expected_grant": 3}               | 400 | no body
+            PUT    | /v1/cells/east           | {"weight": -1}                      | 400 | weight
+            PUT    | /v1/cells/east           | {"weight": 1.5}                     | 400 | whole number
+            PUT    | /v1/cells/east/drain     | {"within_ms": null}                 | 400 | whole number
+            PUT    | /v1/nodes/n              | {"roles": [], "machine": "", "address": "x"} | 400 | IP address
+            DELETE | /v1/nodes/registry       | ``                                  | 409 | member of the registry
+            PUT    | /v1/webhooks/w           | {"url": "not a URL"}                | 400 | URL
+            PATCH  | /v1/rooms                | ``                                  | 405 | POST, GET
+            GET    | /v2/rooms                | ``                                  | 404 | no such path
+            """)
+    void namesTheCauseOfABadRequestAndChangesNothing(
+            String method, String target, String body, int status, String cause) throws Exception {
+        long version = ok(new Read.GetCluster()).version();
+
+        Reply reply = send(method, target, body);
+
+        assertThat(reply.body().path("message").asText()).contains(cause);
+        assertThat(reply.status()).isEqualTo(status);
+        assertThat(ok(new Read.GetCluster()).version()).isEqualTo(version);
+    }
+
+    @Test
+    void refusesEveryEndpointWithoutAnAdminsLiveToken() throws Exception {
+        String foreign = new Minter(SigningKey.generate(new SplittableRandom(9)))
+                .mint(new Claims("tester", "", Claims.Access.ADMIN, 0, System.currentTimeMillis() + 60_000));
+        for (Endpoint endpoint : Endpoints.ALL) {
+            assertThat(statusWith("", endpoint)).isEqualTo(401);
+            assertThat(statusWith("not.a.token", endpoint)).isEqualTo(401);
+            assertThat(statusWith(foreign, endpoint)).isEqualTo(401);
+            assertThat(statusWith(registry.token(Claims.Access.ADMIN, "", -2 * Claims.LEEWAY_MS), endpoint))
+                    .isEqualTo(401);
+            assertThat(statusWith(registry.token(Claims.Access.SPEAKER, "x", 60_000), endpoint))
+                    .isEqualTo(403);
+            assertThat(statusWith(registry.token(Claims.Access.LISTENER, "x", 60_000), endpoint))
+                    .isEqualTo(403);
+        }
+    }
+
+    @Test
+    void keepsARoomsAdminToThatRoom() throws IOException {
+        client.close();
+        client =
+                new ApiClient(List.of(registry.url()), () -> registry.token(Claims.Access.ADMIN, "mine", 60_000), null);
+
+        ok(new Write.CreateRoom("mine"));
+        assertThat(ok(new Read.ListEvents("mine", 0, 10)).events()).hasSize(1);
+        assertThat(List.<Request<?>>of(
+                        new Write.CreateRoom("yours"),
+                        new Read.ListRooms("", 10),
+                        new Read.ListEvents("", 0, 10),
+                        new Read.ListWebhooks(),
+                        new Write.RemoveCell("mine")))
+                .allMatch(request -> problem(request) == Problem.FORBIDDEN);
+    }
+
+    @Test
+    void passesOverMembersThatHangOrAreNotTheApi() throws IOException {
+        try (HttpServer hangs = serve("/v1/rooms", _ -> new CompletableFuture<>());
+                HttpServer babbles = serve(
+                        "/v1/rooms", _ -> Response.text(502, "bad gateway").now())) {
+            client.close();
+            client = new ApiClient(List.of(urlOf(hangs), urlOf(babbles), registry.url()), registry::adminToken, null);
+
+            assertThat(ok(new Write.CreateRoom("final")).name()).isEqualTo("final");
+        }
+    }
+
+    @Test
+    void postsEventsInOrderUntilTheyAreTakenWhileAnotherWebhookHangs() throws Exception {
+        BlockingQueue<com.stagecast.relay.host.http.Request> posts = new LinkedBlockingQueue<>();
+        AtomicInteger failuresLeft = new AtomicInteger(1);
+        try (HttpServer hangs = serve("/hook", _ -> new CompletableFuture<>());
+                HttpServer backend = serve("/hook", post -> {
+                    posts.add(post);
+                    return Response.empty(failuresLeft.getAndDecrement() > 0 ? 500 : 204)
+                            .now();
+                })) {
+            ok(new Write.PutWebhook("hangs", urlOf(hangs) + "/hook"));
+            ok(new Write.PutWebhook("backend", urlOf(backend) + "/hook"));
+            ok(new Write.CreateRoom("final"));
+            List<Event> refused = eventsOf(posts.take());
+            List<Event> taken = eventsOf(posts.take());
+            ok(new Write.GrantFloor("final", "ann"));
+            var next = posts.take();
+
+            assertThat(taken).isEqualTo(refused).extracting(Event::type).containsExactly(Event.Type.ROOM_CREATED);
+            assertThat(eventsOf(next)).extracting(Event::participant).containsExactly("ann");
+            assertThat(next.header("webhook-signature"))
+                    .isEqualTo(WebhookSignature.of(
+                            ok(new Read.ListWebhooks()).webhooks().getFirst().secret(),
+                            next.header("webhook-id"),
+                            Long.parseLong(next.header("webhook-timestamp")),
+                            next.body()));
+        }
+    }
+
+    private static List<Event> eventsOf(com.stagecast.relay.host.http.Request post) throws IOException {
+        return Json.MAPPER.readValue(post.body(), Read.EventPage.class).events();
+    }
+
+    private static HttpServer serve(String path, Routes.Handler handler) throws IOException {
+        return HttpServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                new Routes().add("POST", path, handler),
+                new Counters());
+    }
+
+    private static URI urlOf(HttpServer server) {
+        return SoloRegistry.urlOf(server.address().getPort());
+    }
+
+    private <A> A ok(Request<A> request) {
+        Answer<A> answer = client.call(request);
+        assertThat(answer).isInstanceOf(Answer.Ok.class);
+        return ((Answer.Ok<A>) answer).value();
+    }
+
+    private Problem problem(Request<?> request) {
+        return ((Answer.Failed<?>) client.call(request)).problem();
+    }
+
+    private int statusWith(String token, Endpoint endpoint) throws Exception {
+        String authorization = token.isEmpty() ? "" : "Bearer " + token;
+        return send(endpoint.method(), endpoint.path().replaceAll("\\{\\w+}", "x"), "", "Authorization", authorization)
+                .status();
+    }
+
+    private Reply send(String method, String target, String body, String... header) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(registry.url().resolve(target))
+                .header("Authorization", "Bearer " + registry.adminToken())
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        if (header.length > 0) {
+            request.setHeader(header[0], header[1]);
+        }
+        HttpResponse<byte[]> response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        return new Reply(response.statusCode(), Json.MAPPER.readTree(response.body()));
+    }
+}

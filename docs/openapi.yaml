@@ -1,0 +1,527 @@
+openapi: 3.1.0
+info:
+  title: Stagecast relay API
+  version: "1"
+  description: |
+    Rooms, floors, listeners and the cluster. Any member of the registry serves every call. api.md, beside this file,
+    explains retries, names, limits, events and webhooks.
+servers:
+  - url: https://{member}
+    variables:
+      member: { default: "127.0.0.1:7402", description: "A registry node's address, two above its first port." }
+security:
+  - admin: []
+
+paths:
+  /v1/rooms:
+    post:
+      operationId: CreateRoom
+      summary: Open a room
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [room]
+              properties:
+                room: { type: string }
+                cells: { type: array, items: { type: string }, default: [], description: "Where listeners may sit. Empty means any cell." }
+                handoff: { type: string, enum: [barrier, fast], default: barrier }
+                region: { type: string, default: "", description: Where its speakers are. Brokers there are preferred. }
+      responses:
+        "201": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: ListRooms
+      summary: List the rooms by name
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  rooms: { type: array, items: { $ref: "#/components/schemas/Room" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: GetRoom
+      summary: Read a room and its floor
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: EndRoom
+      summary: End a room, and disconnect everybody in it
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/cells:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    put:
+      operationId: AssignCells
+      summary: Set the cells where a room's listeners may sit
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cells]
+              properties:
+                cells: { type: array, items: { type: string }, description: Empty means any cell. }
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/floor:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    put:
+      operationId: GrantFloor
+      summary: Give the floor to a speaker
+      description: Answers once the last speaker can no longer be heard. A speaker who has the floor keeps the grant.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [speaker]
+              properties:
+                speaker: { type: string, description: The `sub` of the speaker's token. }
+                expected_grant: { $ref: "#/components/schemas/ExpectedGrant" }
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: RevokeFloor
+      summary: Take the floor away
+      description: Answers once the speaker can no longer be heard.
+      parameters:
+        - $ref: "#/components/parameters/RequestId"
+        - { name: expected_grant, in: query, schema: { $ref: "#/components/schemas/ExpectedGrant" } }
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/counts:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: GetCounts
+      summary: Count a room's listeners
+      responses:
+        "200":
+          description: The total, and each cell's part.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  listeners: { type: integer }
+                  cells:
+                    type: array
+                    items: { type: object, properties: { cell: { type: string }, listeners: { type: integer } } }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/listeners:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: ListListeners
+      summary: List a room's listeners by name
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  listeners:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        participant: { type: string }
+                        cell: { type: string }
+                        generation: { $ref: "#/components/schemas/Generation" }
+                        server: { type: string }
+                  next: { $ref: "#/components/schemas/Next" }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/listeners/{participant}:
+    parameters: [{ $ref: "#/components/parameters/Room" }, { $ref: "#/components/parameters/Participant" }]
+    get:
+      operationId: GetAssignment
+      summary: Read a listener's cell assignment
+      responses:
+        "200":
+          description: The assignment that a live server claims, or else the newest.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  participant: { type: string }
+                  cell: { type: string, description: Empty if no cell that answered has an assignment. }
+                  generation: { $ref: "#/components/schemas/Generation" }
+                  server: { type: string, description: Empty if no live voice server seats the listener. }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/participants/{participant}:
+    parameters: [{ $ref: "#/components/parameters/Room" }, { $ref: "#/components/parameters/Participant" }]
+    delete:
+      operationId: RemoveParticipant
+      summary: Remove a listener or a speaker
+      description: Their tokens for this room that were issued up to now no longer admit them. A speaker loses the floor.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/presence:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: ListPresence
+      summary: Read who has come and gone
+      parameters:
+        - { name: cursor, in: query, description: From the last page. Empty means now., schema: { type: string, default: "" } }
+      responses:
+        "200":
+          description: Up to 200 events from each cell.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        participant: { type: string }
+                        generation: { $ref: "#/components/schemas/Generation" }
+                        present: { type: boolean }
+                        cell: { type: string }
+                  cursor: { type: string }
+                  missed: { $ref: "#/components/schemas/Missed" }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/events:
+    get:
+      operationId: ListEvents
+      summary: Read room and floor events
+      parameters:
+        - { name: room, in: query, description: Empty means every room., schema: { type: string, default: "" } }
+        - { name: after, in: query, description: The last page's `next`., schema: { type: integer, default: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/EventPage" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/webhooks:
+    get:
+      operationId: ListWebhooks
+      summary: List the webhooks
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  webhooks:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: { type: string }
+                        url: { type: string }
+                        secret: { type: string, description: Signs its posts. }
+                        delivered: { type: integer, description: The last event that it is known to have taken. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/webhooks/{name}:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: PutWebhook
+      summary: Add a webhook, or change its URL
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, required: [url], properties: { url: { type: string } } }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: RemoveWebhook
+      summary: Remove a webhook
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster:
+    get:
+      operationId: GetCluster
+      summary: Read the cells, broker slots and nodes, with their health
+      responses:
+        "200":
+          description: The cluster as the answering member sees it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cells/{name}:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: PutCell
+      summary: Add a cell, or set its weight
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                weight: { type: integer, minimum: 0, maximum: 1000000, default: 100, description: Its share of new listeners. }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: RemoveCell
+      summary: Remove a cell and its nodes
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cells/{name}/drain:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: DrainCell
+      summary: Move a cell's listeners to other cells
+      requestBody: { $ref: "#/components/requestBodies/Drain" }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: UndrainCell
+      summary: Let a cell take listeners again
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes/{name}:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: PutNode
+      summary: Add a node, and its cell if that is new, or change where it is
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [roles, machine, address]
+              properties:
+                roles: { $ref: "#/components/schemas/Roles" }
+                cell: { type: string, default: "" }
+                lane: { type: string, enum: [a, b], default: a }
+                spare: { type: boolean, default: false, description: Whether a broker starts without a slot. }
+                region: { type: string, default: "" }
+                machine: { type: string, description: Names what it would fail together with. }
+                address: { type: string, description: Its advertised IP address and first port., examples: ["10.0.0.7:7000"] }
+                seats: { type: integer, default: 0 }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: RemoveNode
+      summary: Remove a node
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes/{name}/drain:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: DrainNode
+      summary: Move a voice server's listeners, or a broker's slots, elsewhere
+      requestBody: { $ref: "#/components/requestBodies/Drain" }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: UndrainNode
+      summary: Let a node take work again
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+webhooks:
+  events:
+    post:
+      summary: Room and floor events, signed as Standard Webhooks specifies
+      security: []
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/EventPage" } } }
+      responses:
+        "2XX": { description: Taken. After anything else the events are sent again. }
+
+components:
+  securitySchemes:
+    admin: { type: http, scheme: bearer, bearerFormat: JWT, description: A token with the role `admin`. }
+
+  parameters:
+    Room: { name: room, in: path, required: true, schema: { type: string } }
+    Participant: { name: participant, in: path, required: true, schema: { type: string } }
+    Name: { name: name, in: path, required: true, schema: { type: string } }
+    After: { name: after, in: query, description: The last page's `next`., schema: { type: string, default: "" } }
+    RequestId:
+      name: Idempotency-Key
+      in: header
+      description: A write that is sent again under the same key applies once, and gets the first answer again.
+      schema: { type: string, maxLength: 128 }
+
+  requestBodies:
+    Drain:
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [within_ms]
+            properties:
+              within_ms: { type: integer, minimum: 0, maximum: 86400000 }
+
+  responses:
+    Room:
+      description: The room, as a write left it.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Room" } } }
+    Change:
+      description: Committed.
+      content:
+        application/json:
+          schema: { type: object, properties: { version: { type: integer, description: The catalog's version. } } }
+    Error:
+      description: Nothing changed, unless it is retryable, when the outcome is open.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              error:
+                type: string
+                enum: [invalid, unauthenticated, forbidden, not_found, already_exists, grant_changed, request_id_reused,
+                  conflict, limit_reached, overloaded, unavailable, barrier_pending]
+              message: { type: string }
+              retryable: { type: boolean }
+
+  schemas:
+    Next: { type: string, description: The `after` of the next page. Empty on the last. }
+    Missed: { type: boolean, description: Some events are no longer kept. Read the present state afresh. }
+    Generation: { type: integer, description: Rises with each of a listener's assignments. }
+    SilentCells: { type: array, items: { type: string }, description: Cells that did not answer and are left out. }
+    ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
+    Health: { type: string, enum: [up, down, unknown] }
+    Lane: { type: string, enum: [a, b] }
+    DrainBy: { type: integer, description: "The drain's deadline as Unix time in milliseconds, or 0." }
+    Roles: { type: array, items: { type: string, enum: [voice, bridge, broker, registry, directory] } }
+
+    Room:
+      type: object
+      properties:
+        name: { type: string }
+        id: { type: integer, description: Tells it from earlier rooms of the same name. }
+        cells: { type: array, items: { type: string } }
+        handoff: { type: string, enum: [barrier, fast] }
+        floor:
+          type: object
+          properties:
+            grant: { type: integer, description: Rises whenever the floor changes hands. }
+            speaker: { type: string, description: Empty if the floor is free. }
+            pending: { type: boolean, description: "The barrier has yet to pass, and nobody is admitted." }
+        slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
+
+    EventPage:
+      type: object
+      properties:
+        events:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: integer, description: "Rises from each event to the next, with gaps." }
+              type:
+                type: string
+                enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed]
+              at_ms: { type: integer, description: Unix time on one member's clock. Order by `id`. }
+              room: { type: string }
+              room_id: { type: integer }
+              participant: { type: string }
+              grant: { type: integer }
+        next: { type: integer }
+        missed: { $ref: "#/components/schemas/Missed" }
+
+    Cluster:
+      type: object
+      properties:
+        version: { type: integer }
+        leader: { type: string }
+        rooms: { type: integer }
+        barriers: { type: integer, description: Fences that have yet to pass. }
+        cells:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              health: { $ref: "#/components/schemas/Health" }
+              weight: { type: integer }
+              drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
+              listeners: { type: integer }
+              seats: { type: integer }
+              voters: { type: array, items: { type: string }, description: The bridges that vote on brokers' leases. }
+        slots:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: integer }
+              lane: { $ref: "#/components/schemas/Lane" }
+              broker: { type: string, description: Empty while it is vacant. }
+              epoch: { type: integer }
+              deposed: { type: string, description: "The last holder, while it may still be heard." }
+              rooms: { type: integer }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              health: { $ref: "#/components/schemas/Health" }
+              roles: { $ref: "#/components/schemas/Roles" }
+              cell: { type: string }
+              lane: { $ref: "#/components/schemas/Lane" }
+              spare: { type: boolean }
+              region: { type: string }
+              machine: { type: string }
+              address: { type: string }
+              seats: { type: integer }
+              listeners: { type: integer }
+              fed: { type: boolean, description: Whether a voice server is getting audio from a bridge. }
+              drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
