@@ -128,7 +128,8 @@ final class Applier extends BaseStateMachine {
         Archive archive = new Archive(setup.group().name(), configuration.toByteArray(), capture.state(), List.of());
         adopt(directory.snapshots().write(capture.last(), archive), archive);
         directory.snapshots().prune();
-        log.purge(previous).join();
+        // Not awaited: a snapshot that arrives meanwhile empties the queue of disk tasks without finishing them.
+        var _ = log.purge(previous);
         setup.counters().get("log_snapshots_total").increment();
     }
 

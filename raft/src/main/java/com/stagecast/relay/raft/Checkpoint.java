@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -20,6 +21,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 final class Checkpoint {
     private final Gate gate;
     private final Impairment impairment;
+    /** Ratis lets go of its own lock between checking an append and making it, so a vote could slip in between. */
+    private final Object inbound = new Object();
+
     private long electionTerm;
     private long electionStartNs;
 
@@ -55,7 +59,9 @@ final class Checkpoint {
     RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
         hear(request.getServerRequest());
         checkVote(request);
-        return self.requestVote(request);
+        synchronized (inbound) {
+            return self.requestVote(request);
+        }
     }
 
     private void checkVote(RequestVoteRequestProto request) throws IOException {
@@ -71,7 +77,9 @@ final class Checkpoint {
         RaftRpcRequestProto call = request.getServerRequest();
         hear(call);
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
-            return self.appendEntriesAsync(request);
+            synchronized (inbound) {
+                return self.appendEntriesAsync(request);
+            }
         }
         // As the member would have answered had it remembered its term. The leader then steps down.
         return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
@@ -86,10 +94,13 @@ final class Checkpoint {
                 .build());
     }
 
-    void checkSnapshot(InstallSnapshotRequestProto request) throws IOException {
+    InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer self) throws IOException {
         hear(request.getServerRequest());
         if (request.getLeaderTerm() < gate.minimumTerm()) {
             throw new IOException("the sender no longer leads");
+        }
+        synchronized (inbound) {
+            return self.installSnapshot(request);
         }
     }
 

@@ -136,7 +136,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     new Upkeep(setup, engine, state, directory).run(tls);
                 }
                 if (closing.getCount() > 0) {
-                    throw new IOException(engine.fault.join());
+                    Throwable fault = engine.fault.join();
+                    throw new IOException(fault.getMessage(), fault);
                 }
             } finally {
                 running = null;

@@ -59,6 +59,8 @@ final class RatisSettings {
         Log.setPreallocatedSize(settings, SizeInBytes.valueOf(segmentBytes / 4));
         Log.setSegmentCacheNumMax(settings, 2);
         Log.setPurgeGap(settings, 1);
+        // Composed appends form one chain of futures. One that a snapshot overtakes fails, and so does every later one.
+        Log.setAppendEntriesComposeEnabled(settings, false);
         // Logging the commit index doubles the syncs, only to start applying sooner after a restart.
         Log.setLogMetadataEnabled(settings, false);
     }

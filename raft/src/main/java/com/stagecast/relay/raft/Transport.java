@@ -91,8 +91,7 @@ final class Transport implements ServerFactory {
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer server)
             throws IOException {
-        checkpoint.checkSnapshot(request);
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        InstallSnapshotReplyProto reply = checkpoint.install(request, server);
         if (request.getSnapshotChunk().getDone()) {
             snapshots.sync();
         }

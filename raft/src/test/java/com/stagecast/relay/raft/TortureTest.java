@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Each kind of fault once, unless the {@code torture.*} properties ask for more. */
+@Isolated
 class TortureTest {
     @Test
     void losesNoAcknowledgedWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
