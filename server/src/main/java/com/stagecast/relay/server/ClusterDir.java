@@ -153,7 +153,7 @@ public record ClusterDir(Path path) {
         return data(node).resolve(role.name().toLowerCase(Locale.ROOT));
     }
 
-    private Path relayUrlFile() {
+    public Path relayUrlFile() {
         return path.resolve("relay.url");
     }
 

@@ -2,11 +2,15 @@ package com.stagecast.relay.cli.drill;
 
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.judge.Verdict;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.Rig;
+import com.stagecast.relay.drill.rig.real.Disks;
+import com.stagecast.relay.drill.rig.real.LocalRig;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -20,6 +24,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "drill",
         description = "Play a scenario against a cluster, inject its faults, and judge what the listeners heard.",
+        subcommands = {PlanCommand.class, HostCommand.class, MergeCommand.class, FuzzCommand.class, RandomCommand.class
+        },
         exitCodeListHeading = "Exit status:%n",
         exitCodeList = {
             "0:passed",
@@ -49,11 +55,26 @@ public final class DrillCommand implements Callable<Integer> {
         Scenario scenario = seed == null ? written : written.withSeed(seed);
         output.check();
         if (!simulated) {
-            throw new IllegalArgumentException("this build runs drills only with --sim");
+            return output.publish(playForReal(scenario));
         }
         try (Rig rig = new SimRig(scenario.scale(), scenario.seed())) {
             return output.publish(play(scenario, rig));
         }
+    }
+
+    /** The nodes' logs and data are kept unless the drill passes. */
+    static Report playForReal(Scenario scenario) throws IOException {
+        Path folder = Files.createTempDirectory("stagecast-drill-");
+        Report report;
+        try (Rig rig = LocalRig.start(scenario, folder)) {
+            report = play(scenario, rig);
+        }
+        if (report.verdict() == Verdict.PASSED) {
+            Disks.remove(folder);
+        } else {
+            System.out.println("The nodes' logs and data are in " + folder);
+        }
+        return report;
     }
 
     static Report play(Scenario scenario, Rig rig) {

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.fault;
 
-import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,7 +27,6 @@ final class FaultyRole implements Env, Machine {
 
     private final Harness harness;
     private final Role role;
-    private final NodeContext context;
     private final Env host;
     private final RandomGenerator luck;
     private final DelayLine delayed;
@@ -38,25 +35,17 @@ final class FaultyRole implements Env, Machine {
     private @Nullable Machine machine;
     private @Nullable Flood flood;
 
-    FaultyRole(Harness harness, Role role, NodeContext hosted) {
+    FaultyRole(Harness harness, Role role, Env host) {
         this.harness = harness;
         this.role = role;
-        host = hosted.env();
+        this.host = host;
         luck = new SplittableRandom(host.random().nextLong());
         delayed = new DelayLine(MAX_DELAYED, host.counters().dropped("drill_delay_full"));
         wire = host::send;
-        context = new NodeContext(
-                this,
-                hosted.self(),
-                hosted.identity(),
-                hosted.cellKey(),
-                hosted.coreKey(),
-                hosted.seeds(),
-                hosted.tokens());
     }
 
-    void run(Function<NodeContext, Machine> build) {
-        machine = build.apply(context);
+    void run(Machine real) {
+        machine = real;
     }
 
     Machine machine() {
@@ -87,7 +76,7 @@ final class FaultyRole implements Env, Machine {
     @Override
     public long onTick() {
         if (harness.conditions().flooding() != (flood != null)) {
-            flood = flood == null ? new Flood(context, role, luck) : null;
+            flood = flood == null ? new Flood(harness.context(this), role, luck) : null;
         }
         long next = machine().onTick();
         if (flood != null) {

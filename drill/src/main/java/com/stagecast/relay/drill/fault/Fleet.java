@@ -6,12 +6,13 @@ import java.util.Map;
 
 /** The few things that can be done to a node. Every fault is made of these, in the simulation and for real. */
 public interface Fleet {
-    /** What can happen to the disk of a node that is down. */
+    /** What can happen to a node's disk. It must be down unless the action says otherwise. */
     enum DiskAction {
         /** Keeps a copy to roll back to. The node may be running. */
         COPY,
         ROLL_BACK,
         WIPE,
+        /** The node is paused, and will be killed next. */
         LOSE_UNSYNCED
     }
 

@@ -7,13 +7,17 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.server.node.Hooks;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -26,16 +30,23 @@ import org.jspecify.annotations.Nullable;
  * What a drill puts around one life of one node: it wraps each role, imposes {@link Conditions} on them, and reports
  * their {@link Status}. The same class sits in a simulated process and in a real one, and never in production.
  */
-public final class Harness {
+public final class Harness implements Hooks {
     private final Node self;
     private final ToLongFunction<Node> distanceNs;
+    private final Function<Env, NodeContext> contexts;
     private final Map<Role, FaultyRole> roles = new ConcurrentSkipListMap<>();
     private final Map<Role, ReplicatedLog> logs = new ConcurrentSkipListMap<>();
     private volatile Conditions conditions = Conditions.NONE;
     private volatile Map<Address, Node> peers = Map.of();
 
-    /** {@code distanceNs} is what the way to another node adds to each datagram. */
-    public Harness(Node self, ToLongFunction<Node> distanceNs) {
+    /**
+     * Starts with no conditions.
+     *
+     * @param distanceNs what the way to another node adds to each datagram
+     * @param contexts makes the node's context, for a {@link Flood} that uses its credentials
+     */
+    public Harness(Node self, ToLongFunction<Node> distanceNs, Function<Env, NodeContext> contexts) {
+        this.contexts = contexts;
         this.self = self;
         this.distanceNs = distanceNs;
     }
@@ -60,20 +71,39 @@ public final class Harness {
         return conditions;
     }
 
-    /** Builds a role on a faulty version of its context, and returns what its host should run. */
-    public Machine wrap(Role role, NodeContext context, Function<NodeContext, Machine> build) {
-        FaultyRole faulty = new FaultyRole(this, role, context);
+    @Override
+    public Env env(Role role, Env real) {
+        FaultyRole faulty = new FaultyRole(this, role, real);
         roles.put(role, faulty);
-        faulty.run(build);
         return faulty;
     }
 
-    public ReplicatedLog.Opener watch(Role role, ReplicatedLog.Opener opener) {
+    @Override
+    public Machine machine(Role role, Machine real) {
+        FaultyRole faulty = Objects.requireNonNull(roles.get(role));
+        faulty.run(real);
+        return faulty;
+    }
+
+    @Override
+    public ReplicatedLog.Opener log(Role role, ReplicatedLog.Opener real) {
         return state -> {
-            ReplicatedLog log = opener.open(state);
+            ReplicatedLog log = real.open(state);
             logs.put(role, log);
             return log;
         };
+    }
+
+    @Override
+    public Impairment impairment(Role role) {
+        return new RaftFaults(this);
+    }
+
+    /** A status with only the counters, which troubles no role's thread. */
+    public Status counters() {
+        Gathering gathering = new Gathering("");
+        roles.forEach(gathering::addCounters);
+        return gathering.status();
     }
 
     /** Gathers the status piece by piece, each on its role's thread, and hands it over on the last of them. */
@@ -103,6 +133,18 @@ public final class Harness {
         return peers.get(address);
     }
 
+    @Nullable
+    Node peerNamed(String name) {
+        return peers.values().stream()
+                .filter(node -> node.name().equals(name))
+                .findAny()
+                .orElse(null);
+    }
+
+    NodeContext context(Env env) {
+        return contexts.apply(env);
+    }
+
     long distanceNs(Node peer) {
         return distanceNs.applyAsLong(peer);
     }
@@ -119,8 +161,12 @@ public final class Harness {
             this.room = room;
         }
 
-        void add(Role role, FaultyRole faulty) {
+        void addCounters(Role role, FaultyRole faulty) {
             faulty.counters().snapshot().forEach((name, value) -> counters.put(Status.key(role, name), value));
+        }
+
+        void add(Role role, FaultyRole faulty) {
+            addCounters(role, faulty);
             faulty.forEachAudioPeer((peer, agoNs) -> audioSentAgoNs.merge(peer, agoNs, Math::min));
             ReplicatedLog log = logs.get(role);
             if (log != null && log.isLeader()) {

@@ -20,9 +20,6 @@ import java.util.stream.Collectors;
 public final class Injector {
     private static final long CRASH_LOOP_DOWN_NS = 200 * Timing.MS;
 
-    /** Short enough that a rollback is likely to lose little, and so easy to mistake for a healthy disk. */
-    private static final long COPY_DISKS_EVERY_NS = 4 * Timing.SECOND;
-
     private final Fleet fleet;
     private final Timer timer;
     private final ObjLongConsumer<Node> drain;
@@ -64,24 +61,33 @@ public final class Injector {
     /** Starts a fault on victims of the caller's choice. */
     public Injection inject(Fault fault, List<Node> victims) {
         Active started = new Active(fault, victims, Conditions.of(fault, outsiders(victims)));
+        Injection injection = enter(started, () -> undo(started));
+        victims.forEach(this::imposeConditions);
+        begin(started);
+        return injection;
+    }
+
+    /** Takes note of a fault that somebody else makes and undoes, so that later picks allow for it. */
+    public Injection witness(Fault fault, List<Node> victims) {
+        Active started = new Active(fault, victims, Conditions.NONE);
+        return enter(started, () -> active.remove(started));
+    }
+
+    private Injection enter(Active started, Runnable undo) {
+        Fault fault = started.fault;
+        List<Node> victims = started.victims;
         List<String> failedCells = failedCells(fault, victims);
         List<Node> others = victims.stream()
                 .filter(node -> !failedCells.contains(node.cell()))
                 .toList();
         boolean tookMajority = silences(fault.kind()) && !Quorums.survive(fleet.nodes(), ailing(), others);
         active.add(started);
-        victims.forEach(this::imposeConditions);
-        begin(started);
-        return new Injection(victims, failedCells, tookMajority, () -> undo(started));
+        return new Injection(victims, failedCells, tookMajority, undo);
     }
 
-    /** Keeps copying the disks of replica groups, so that a rollback has something old to return to. */
+    /** Keeps what a rollback returns to. A node's copy is renewed whenever it is restarted after a crash. */
     public void copyDisks() {
-        Set<String> ailing = ailing();
-        fleet.nodes().stream()
-                .filter(node -> (node.has(Role.REGISTRY) || node.has(Role.DIRECTORY)) && !ailing.contains(node.name()))
-                .forEach(node -> fleet.disk(node, DiskAction.COPY));
-        timer.at(timer.nowNs() + COPY_DISKS_EVERY_NS, this::copyDisks);
+        fleet.nodes().forEach(node -> fleet.disk(node, DiskAction.COPY));
     }
 
     public void destroy(Node node) {
@@ -106,7 +112,7 @@ public final class Injector {
             // A stopped process keeps its ports, so nobody gets a reset. It is killed when the fault ends.
             case VANISH, PAUSE -> victims.forEach(node -> silence(node, fleet::pause));
             case DESTROY -> victims.forEach(this::destroy);
-            case POWER_LOSS -> damage(victims, DiskAction.LOSE_UNSYNCED);
+            case POWER_LOSS -> cutPower(victims);
             case DISK_LOSS -> damage(victims, DiskAction.WIPE);
             case DISK_ROLLBACK -> damage(victims, DiskAction.ROLL_BACK);
             case CRASH_LOOP -> crashLoop(started);
@@ -136,15 +142,25 @@ public final class Injector {
             switch (ended.fault.kind()) {
                 case PAUSE -> fleet.resume(node);
                 case VANISH -> restart(node);
+                case CRASH -> {
+                    fleet.disk(node, DiskAction.COPY);
+                    fleet.start(node);
+                }
                 default -> fleet.start(node);
             }
         }
     }
 
     private void damage(List<Node> victims, DiskAction action) {
-        victims.forEach(fleet::pause); // All at one moment, before the slower work on each.
         victims.forEach(node -> silence(node, fleet::kill));
         victims.forEach(node -> fleet.disk(node, action));
+    }
+
+    /** All stop at one moment, before the slower work on each. */
+    private void cutPower(List<Node> victims) {
+        victims.forEach(node -> silence(node, fleet::pause));
+        victims.forEach(node -> fleet.disk(node, DiskAction.LOSE_UNSYNCED));
+        victims.forEach(fleet::kill);
     }
 
     private void crashLoop(Active loop) {

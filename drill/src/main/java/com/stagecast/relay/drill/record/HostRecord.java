@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -40,6 +41,11 @@ public record HostRecord(
     public static String playOf(Scenario scenario) {
         return "%s (%08x) with seed %d"
                 .formatted(scenario.name(), scenario.source().hashCode(), scenario.seed());
+    }
+
+    public HostRecord withTroubles(List<String> more) {
+        List<String> all = Stream.concat(troubles.stream(), more.stream()).toList();
+        return new HostRecord(play, tally, incidents, cpuNsByNode, counters, lag, all);
     }
 
     public static HostRecord read(Path file) throws IOException {

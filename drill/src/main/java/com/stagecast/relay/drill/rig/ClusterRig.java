@@ -20,6 +20,9 @@ import java.util.random.RandomGenerator;
 
 /** What every rig does alike: faults, changes to the cluster, and calls to the registry. */
 public abstract class ClusterRig implements Rig {
+    /** How the trouble starts that says a fault hit nothing. */
+    public static final String MISSED = "no node fitted the fault ";
+
     private final Layout layout;
     private final Fleet fleet;
     private final Timer timer;
@@ -67,7 +70,7 @@ public abstract class ClusterRig implements Rig {
     public Injection inject(Fault fault, Audience audience) {
         Injection injection = injector.inject(fault, audience);
         if (injection.victims().isEmpty() && !fleet.isSpread()) {
-            trouble("at %.1f s no node fitted the fault %s".formatted(nowNs() / 1e9, fault.describe()));
+            trouble(MISSED + fault.describe());
         }
         return injection;
     }

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 
 /** One TOML table being read. It remembers which keys were asked for, so that any other can be named as unknown. */
-final class Table {
+public final class Table {
     /** Keeps any time far from overflowing a count of nanoseconds. */
     static final double MAX = 1e8;
 
@@ -24,7 +24,7 @@ final class Table {
         this.path = path;
     }
 
-    static <T> T read(JsonNode node, String path, Function<Table, T> reader) {
+    public static <T> T read(JsonNode node, String path, Function<Table, T> reader) {
         if (!node.isObject() && !node.isMissingNode()) {
             throw new BadScenarioException(path + " must be a table, not " + node);
         }
@@ -51,7 +51,7 @@ final class Table {
         return get(key).isArray();
     }
 
-    void require(String... keys) {
+    public void require(String... keys) {
         for (String key : keys) {
             if (!has(key)) {
                 throw bad(key, "is missing; this table has " + (keys().isEmpty() ? "no keys" : keys()));
@@ -59,7 +59,7 @@ final class Table {
         }
     }
 
-    BadScenarioException bad(String key, String problem) {
+    public BadScenarioException bad(String key, String problem) {
         return new BadScenarioException(path + key + " " + problem);
     }
 
@@ -67,7 +67,7 @@ final class Table {
         return read(get(key), path + key, reader);
     }
 
-    <T> List<T> tables(String key, Function<Table, T> reader) {
+    public <T> List<T> tables(String key, Function<Table, T> reader) {
         List<T> values = new ArrayList<>();
         for (JsonNode element : list(key)) {
             values.add(read(element, path + key + "[" + (values.size() + 1) + "]", reader));
@@ -75,11 +75,11 @@ final class Table {
         return List.copyOf(values);
     }
 
-    List<JsonNode> list(String key) {
+    public List<JsonNode> list(String key) {
         return expect(key, get(key).isArray(), "a list").valueStream().toList();
     }
 
-    String text(String key, String fallback) {
+    public String text(String key, String fallback) {
         return expect(key, get(key).isTextual(), "a string in quotes").asText(fallback);
     }
 
@@ -92,16 +92,16 @@ final class Table {
                 .asLong(fallback);
     }
 
-    int whole(String key, int fallback, int min, int max) {
+    public int whole(String key, int fallback, int min, int max) {
         long value = wholeLong(key, fallback);
         return has(key) ? (int) within(key, get(key), min, max) : (int) value;
     }
 
-    double number(String key, double fallback, double max) {
+    public double number(String key, double fallback, double max) {
         return has(key) ? within(key, get(key), 0, max) : fallback;
     }
 
-    double share(String key) {
+    public double share(String key) {
         return number(key, 0, 1);
     }
 
@@ -135,7 +135,7 @@ final class Table {
         return choice(key, text(key, word(fallback)), fallback.getDeclaringClass());
     }
 
-    <E extends Enum<E>> E choice(String key, String written, Class<E> type) {
+    public <E extends Enum<E>> E choice(String key, String written, Class<E> type) {
         List<String> words =
                 Arrays.stream(type.getEnumConstants()).map(Table::word).toList();
         if (!words.contains(written)) {
@@ -151,7 +151,7 @@ final class Table {
         return value.asDouble();
     }
 
-    static String word(Enum<?> constant) {
+    public static String word(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 

@@ -29,6 +29,8 @@ public enum Syscall {
     GETSOCKNAME(51, 204),
     SETSOCKOPT(54, 208),
     GETSOCKOPT(55, 209),
+    KILL(62, 129),
+    PRCTL(157, 167),
     EPOLL_CTL(233, 21),
     PPOLL(271, 73),
     EPOLL_PWAIT(281, 22),

@@ -70,9 +70,8 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     public void start(Node node) {
         SimNode simulated = get(node.name());
         if (!simulated.isAlive()) {
-            Harness harness = new Harness(node, peer -> distanceNs(node, peer));
-            harness.meet(ports);
-            simulated.start(world.spawn(node.addressOf(simulated.role())), harness);
+            simulated.start(world.spawn(node.addressOf(simulated.role())), peer -> distanceNs(node, peer));
+            simulated.meet(ports);
         }
     }
 

@@ -127,6 +127,9 @@ final class SimGroup {
     }
 
     private void elect() {
+        members.stream()
+                .filter(member -> members.stream().allMatch(other -> reaches(member, other)))
+                .forEach(SimMember::regainVote);
         List<SimMember> candidates = members.stream()
                 .filter(member -> member.votes() && member.stored() == committed.size() && majorityNs(member) != NEVER)
                 .toList();

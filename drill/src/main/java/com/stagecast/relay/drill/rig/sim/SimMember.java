@@ -29,7 +29,7 @@ final class SimMember {
     private Disk disk = EMPTY;
     private Disk copy = EMPTY;
     private int stored;
-    private boolean votes = true;
+    private boolean votes;
     private @Nullable Life life;
 
     /** A snapshot, and how many entries went into it. */
@@ -63,9 +63,13 @@ final class SimMember {
         return stored;
     }
 
-    /** A member whose disk is old or empty has no vote until a leader has brought it up to date. */
+    /** A member cannot tell whether its disk is old, so it has no vote until it has heard a leader or everybody. */
     boolean votes() {
         return votes;
+    }
+
+    void regainVote() {
+        votes = true;
     }
 
     ReplicatedLog open(Env env, ReplicatedState state) {
@@ -78,6 +82,7 @@ final class SimMember {
 
     void die() {
         life = null;
+        votes = false;
         group.resign(this);
     }
 
@@ -87,7 +92,6 @@ final class SimMember {
             case ROLL_BACK, WIPE -> {
                 disk = action == DiskAction.WIPE ? EMPTY : copy;
                 stored = disk.index;
-                votes = false;
             }
             case LOSE_UNSYNCED -> {} // An entry counts as stored only once it is synced.
         }

@@ -16,12 +16,14 @@ import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link SimCluster}, through all of its lives. It has one role. */
@@ -95,21 +97,22 @@ public final class SimNode {
         return member;
     }
 
-    void start(SimProcess process, Harness harness) {
+    void start(SimProcess process, ToLongFunction<Node> distanceNs) {
+        Harness harness = new Harness(node, distanceNs, this::context);
         life = new Life(process, harness);
         harness.impose(conditions);
-        NodeContext context = new NodeContext(
-                process, node, provision.identity(), provision.cellKey(), provision.coreKey(), seeds, tokens);
-        process.run(harness.wrap(role(), context, faulty -> {
-            Machine built = build(faulty, harness);
-            machine = built;
-            return built;
-        }));
+        machine = build(context(harness.env(role(), process)), harness);
+        process.run(harness.machine(role(), machine));
+    }
+
+    private NodeContext context(Env env) {
+        return new NodeContext(
+                env, node, provision.identity(), provision.cellKey(), provision.coreKey(), seeds, tokens);
     }
 
     private Machine build(NodeContext context, Harness harness) {
         ReplicatedLog.Opener opener =
-                harness.watch(role(), state -> Objects.requireNonNull(member).open(context.env(), state));
+                harness.log(role(), state -> Objects.requireNonNull(member).open(context.env(), state));
         return switch (role()) {
             case VOICE -> new VoiceServer(context);
             case BRIDGE -> new Bridge(context);

@@ -1,0 +1,82 @@
+package com.stagecast.relay.drill.fuzz;
+
+import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** Simulates a run of seeds on several threads, each in a world of its own, and sums up. */
+public final class Campaign {
+    private static final List<Key> WATCHED = List.of(Key.GAP_MS, Key.REJOIN_S, Key.CONTROL_BACK_S, Key.STALE_SEND_S);
+
+    private final Map<Key, Trial> worst = new EnumMap<>(Key.class);
+    private long schedules;
+    private long failed;
+    private long faults;
+    private long handoffs;
+    private long deliveries;
+
+    private Campaign() {}
+
+    /** {@code onFailure} is called for one trial at a time, on any thread. */
+    public static Campaign run(
+            LongFunction<Scenario> scenarios, long firstSeed, long seeds, int threads, Consumer<Trial> onFailure)
+            throws InterruptedException {
+        Campaign campaign = new Campaign();
+        AtomicLong taken = new AtomicLong();
+        Runnable work = () -> {
+            for (long i = taken.getAndIncrement(); i < seeds; i = taken.getAndIncrement()) {
+                campaign.add(Trial.run(scenarios.apply(firstSeed + i)), onFailure);
+            }
+        };
+        List<Thread> workers = IntStream.range(0, threads)
+                .mapToObj(number ->
+                        Thread.ofPlatform().name("simulation-" + number).start(work))
+                .toList();
+        for (Thread worker : workers) {
+            worker.join();
+        }
+        if (campaign.schedules < seeds) {
+            throw new IllegalStateException("only " + campaign.schedules + " of " + seeds + " schedules ran");
+        }
+        return campaign;
+    }
+
+    public synchronized boolean passed() {
+        return failed == 0;
+    }
+
+    public synchronized List<String> summary() {
+        List<String> lines = new ArrayList<>();
+        lines.add("%d of %d schedules failed. They had %d faults and %d hand-offs, and %d frames were played."
+                .formatted(failed, schedules, faults, handoffs, deliveries));
+        worst.forEach((key, trial) -> lines.add(
+                "worst %s: %s (seed %d)".formatted(key.word(), Report.show(value(trial, key)), trial.seed())));
+        return lines;
+    }
+
+    private synchronized void add(Trial trial, Consumer<Trial> onFailure) {
+        schedules++;
+        faults += trial.faults();
+        handoffs += trial.handoffs();
+        deliveries += (long) value(trial, Key.DELIVERIES);
+        WATCHED.stream()
+                .filter(trial.values()::containsKey)
+                .forEach(key -> worst.merge(key, trial, (a, b) -> value(a, key) >= value(b, key) ? a : b));
+        if (!trial.violations().isEmpty()) {
+            failed++;
+            onFailure.accept(trial);
+        }
+    }
+
+    private static double value(Trial trial, Key key) {
+        return trial.values().getOrDefault(key, 0.0);
+    }
+}

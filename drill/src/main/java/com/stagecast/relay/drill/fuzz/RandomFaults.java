@@ -1,0 +1,142 @@
+package com.stagecast.relay.drill.fuzz;
+
+import static com.stagecast.relay.drill.fuzz.Dice.text;
+
+/** The fault tables of a {@link RandomScenario}. */
+final class RandomFaults {
+    /** By when the audience is seated and has its standbys. */
+    static final int FILLED_S = 3;
+
+    /** From the end of one failure until the next: time for a process to start, and for listeners to find a standby. */
+    private static final double SETTLE_S = 3;
+
+    private static final String[] PROCESS = {"crash", "vanish", "pause"};
+
+    private final Dice dice;
+    private final int cells;
+    private final StringBuilder tables = new StringBuilder();
+    private int count;
+    private boolean diskSpoilt;
+
+    RandomFaults(Dice dice, int cells) {
+        this.dice = dice;
+        this.cells = cells;
+    }
+
+    /**
+     * Keeps to what the promises assume: the audio's path loses one server, machine or cell at a time, while the
+     * control plane may lose anything up to all of it. Returns how long the run must be.
+     */
+    double takeTurns(int faults) {
+        double atS = FILLED_S;
+        while (count < faults) {
+            atS += dice.between(0, 0.5);
+            double forS = dice.anySize(0.1, 3);
+            diskSpoilt = false;
+            if (dice.chance(0.1)) {
+                add(atS, forS, "machine", dice.oneOf("random", "most_roles", "carrying_speaker:match"), process());
+            } else if (cells > 2 && dice.chance(0.1)) {
+                forS = dice.anySize(0.5, 6);
+                cell(atS, forS);
+            } else {
+                double controlAtS = Math.max(FILLED_S, atS + dice.between(-0.5, 0.5));
+                path(atS, forS);
+                if (dice.chance(0.7)) {
+                    control(controlAtS, forS);
+                }
+            }
+            atS += forS + SETTLE_S;
+        }
+        return atS;
+    }
+
+    /** Anything at any time, but for one spoilt disk at most. Returns how long the run must be. */
+    double pileUp(int faults) {
+        double atS = FILLED_S - 1;
+        while (count < faults) {
+            atS += dice.anySize(0.02, 2);
+            double forS = dice.anySize(0.1, 3);
+            switch (dice.whole(1, 10)) {
+                case 1 -> cell(atS, forS);
+                case 2 ->
+                    add(atS, forS, dice.oneOf("broker", "bridge"), dice.oneOf("all", "largest_minority"), relay());
+                case 3 -> add(atS, forS, "speaker", "carrying:match", dice.oneOf("crash", "pause", "lossy", "delay"));
+                case 4, 5 -> add(atS, forS, "broker", "carrying:match", relay());
+                case 6, 7, 8 -> control(atS, forS);
+                default -> path(atS, forS);
+            }
+        }
+        return atS + 3 + SETTLE_S / 2;
+    }
+
+    private void path(double atS, double forS) {
+        String role = dice.oneOf("voice", "bridge", "broker");
+        String kind = role.equals("voice") && dice.chance(0.3)
+                ? dice.oneOf("deaf_to_servers", "mute_to_listeners")
+                : role.equals("voice") ? anyServer() : relay();
+        add(atS, forS, role, dice.oneOf("carrying:match", "carrying:match", "random"), kind);
+    }
+
+    private void control(double atS, double forS) {
+        String role = dice.oneOf("registry", "registry", "directory", "control");
+        String pick = dice.oneOf("leader:match", "leader:match", "random", "largest_minority", "all");
+        String kind = dice.chance(0.5)
+                ? process()
+                : dice.oneOf(
+                        "power_loss", "slow_disk", "cut_from_other_cells", "deaf_to_servers", "delay", "clock_step");
+        if (!diskSpoilt && !pick.equals("all") && dice.chance(0.25)) {
+            diskSpoilt = true;
+            kind = dice.oneOf("disk_loss", "disk_rollback");
+        }
+        add(atS, forS, role, pick, kind);
+    }
+
+    private void cell(double atS, double forS) {
+        String kind = dice.chance(0.5) ? process() : dice.oneOf("cut_from_other_cells", "crash_loop", "power_loss");
+        add(atS, forS, "cell", dice.oneOf("random", "carrying:match"), kind);
+    }
+
+    private String relay() {
+        return dice.chance(0.25) ? dice.oneOf("cut_from_other_cells", "deaf_to_servers") : anyServer();
+    }
+
+    private String anyServer() {
+        return dice.chance(0.6) ? process() : dice.oneOf("lossy", "delay", "clock_step", "crash_loop");
+    }
+
+    private String process() {
+        return dice.oneOf(PROCESS);
+    }
+
+    private void add(double atS, double forS, String role, String pick, String kind) {
+        count++;
+        tables.append("""
+                [[faults]]
+                at_s = %s
+                for_s = %s
+                do = "%s"
+                role = "%s"
+                pick = "%s"
+                """.formatted(text(atS), text(forS), kind, role, pick));
+        tables.append(
+                switch (kind) {
+                    case "lossy" -> "loss = " + text(dice.between(0.05, 0.9)) + "\n";
+                    case "delay" -> "by_ms = " + text(dice.anySize(20, 900)) + "\n";
+                    case "clock_step" -> "by_ms = " + text(dice.between(-40_000, 40_000)) + "\n";
+                    case "slow_disk" -> "sync_ms = " + text(dice.anySize(20, 600)) + "\n";
+                    case "crash_loop" -> "up_s = " + text(dice.between(0.2, 1.5)) + "\nduplicate = 0.3\n";
+                    default -> "";
+                });
+        if (dice.chance(0.4)) {
+            tables.append("handoff_after_ms = ")
+                    .append(text(dice.between(0, forS * 1000)))
+                    .append('\n');
+        }
+        tables.append('\n');
+    }
+
+    @Override
+    public String toString() {
+        return tables.toString();
+    }
+}

@@ -1,0 +1,132 @@
+package com.stagecast.relay.drill.fuzz;
+
+import static com.stagecast.relay.drill.fuzz.Dice.text;
+
+/**
+ * Writes a scenario from a seed: a cluster, an audience, a floor that keeps changing hands, and faults. It is plain
+ * TOML, so a schedule that fails is a file to read, trim and replay, in the simulation or on real processes.
+ *
+ * @param harsh whether faults pile up beyond what the promises of liveness assume, so that only safety is judged
+ * @param faults how many, at least
+ * @param listeners in the large room
+ */
+public record RandomScenario(long seed, boolean harsh, int faults, int listeners) {
+    public static final int USUAL_FAULTS = 4;
+    public static final int USUAL_LISTENERS = 8;
+
+    private static final String SAFETY = """
+            "lost_acks", "out_of_order", "duplicates", "wrong_room_or_bytes", "played_late", "fenced_frames", \
+            "two_holders\"""";
+
+    public static RandomScenario usual(long seed, boolean harsh) {
+        return new RandomScenario(seed, harsh, harsh ? 3 * USUAL_FAULTS : USUAL_FAULTS, USUAL_LISTENERS);
+    }
+
+    public String toToml() {
+        Dice dice = new Dice(harsh ? ~seed : seed);
+        int cells = dice.whole(2, 4);
+        int servers = dice.whole(2, 3);
+        RandomFaults schedule = new RandomFaults(dice, cells);
+        double runS = harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults);
+        return header(dice, cells, servers, runS) + rooms(dice) + links(dice) + schedule + limits();
+    }
+
+    private String header(Dice dice, int cells, int servers, double runS) {
+        return """
+                name = "%s-%d"
+                seed = %d
+                speaker_link = "%s"
+                listener_links = { near = 0.4, far = 0.3, %s = 0.3 }
+                client_clock_offset_ms = [-30000, 30000]
+                %s
+                [scale]
+                run_s = %s
+                cells = %d
+                voice_servers_per_cell = %d
+                seats_per_server = %d
+                regions = %d
+                region_rtt_ms = [20, %d]
+
+                """.formatted(
+                        harsh ? "harsh" : "random",
+                        seed,
+                        seed,
+                        harsh ? dice.oneOf("near", "far", "bad") : "near",
+                        harsh ? "bad" : "phone",
+                        harsh ? "address_change_every_s = 8\nstop_reading = { share = 0.3, for_s = [0.1, 2] }\n" : "",
+                        text(runS),
+                        cells,
+                        servers,
+                        Math.max(100, 2 * listeners),
+                        dice.whole(1, 3),
+                        dice.whole(20, harsh ? 200 : 80));
+    }
+
+    private String rooms(Dice dice) {
+        return """
+                [[rooms]]
+                id = "match"
+                listeners = %d
+                curve = [[0, 0], [%d, 1]]
+                talk = "caster"
+                speakers = 3
+                turn_s = [%s, 3]
+                contested = 0.25
+                straight_back = 0.25
+                deposed_keeps_sending = { share = 0.6, for_s = [0.3, 3] }
+                first_sequence = "%s"
+
+                [[rooms]]
+                id = "side"
+                listeners = 2
+                talk = "friend"
+
+                [talk.caster]
+                silence = "%s"
+                spurt_s = [0.5, 3]
+                pause_s = [0.1, 1]
+                frame_bytes = { median = 80, p99 = 160, max = 240 }
+
+                [talk.friend]
+                silence = "nothing"
+                spurt_s = [0.2, 1]
+                pause_s = [0.5, 2]
+
+                """.formatted(
+                        listeners,
+                        RandomFaults.FILLED_S - 1,
+                        harsh ? "0.2" : "1",
+                        dice.oneOf("zero", "near_wrap"),
+                        dice.oneOf("none", "none", "dtx", "nothing"));
+    }
+
+    private String links(Dice dice) {
+        return """
+                [link.near]
+                rtt_ms = [2, 20]
+
+                [link.far]
+                rtt_ms = [80, 200]
+
+                [link.%s]
+                rtt_ms = [40, 90]
+                jitter_ms = %d
+                loss = %s
+                burst_packets = 2
+                reorder = 0.02
+                duplicate = 0.02
+                %s
+                """.formatted(
+                        harsh ? "bad" : "phone",
+                        dice.whole(0, harsh ? 120 : 25),
+                        text(dice.between(0.005, harsh ? 0.15 : 0.02)),
+                        harsh ? "stall_every_s = 4\nstall_ms = [100, 900]\n" : "");
+    }
+
+    private String limits() {
+        return harsh
+                ? "[pass]\nzero = [" + SAFETY + "]\n"
+                : "[pass]\nzero = [" + SAFETY + ", \"half_joins\"]\n"
+                        + "gap_ms = 500\ngap_ms_with_no_control = 500\nrejoin_s = 5\nstale_send_s = 10\n";
+    }
+}

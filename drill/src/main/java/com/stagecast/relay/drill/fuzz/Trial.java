@@ -1,0 +1,40 @@
+package com.stagecast.relay.drill.fuzz;
+
+import com.stagecast.relay.drill.judge.Judge;
+import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.rig.ClusterRig;
+import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How one simulated schedule went.
+ *
+ * @param violations the limits that it broke, or the exception that ended it
+ * @param faults how many of its faults found a server to hit
+ */
+public record Trial(long seed, List<String> violations, Map<Key, Double> values, long faults, long handoffs) {
+    public static Trial run(Scenario scenario) {
+        try (SimRig rig = new SimRig(scenario.scale(), scenario.seed())) {
+            Report report = Judge.judge(scenario, List.of(Player.play(scenario, rig)), 0);
+            return new Trial(
+                    scenario.seed(),
+                    // When faults pile up, some find every candidate down already.
+                    report.problems().stream()
+                            .filter(line -> !line.contains(ClusterRig.MISSED))
+                            .toList(),
+                    report.values(),
+                    report.incidents().stream()
+                            .filter(each -> !each.incident().victims().isEmpty())
+                            .count(),
+                    report.details().getOrDefault("handoffs", 0.0).longValue());
+        } catch (RuntimeException | AssertionError bug) {
+            StackTraceElement[] stack = bug.getStackTrace();
+            String where = stack.length == 0 ? "" : " at " + stack[0];
+            return new Trial(scenario.seed(), List.of(bug + where), Map.of(), 0, 0);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package com.stagecast.relay.drill.hosts;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What a host says of itself, beside what its clients saw.
+ *
+ * @param clockErrorNs the most by which its clock can have differed from the reference, at the start or the end
+ * @param silences when it could not reach the reference host
+ * @param played false if it came back from a power cut, and only ran its nodes
+ */
+record HostLog(
+        String host, long startMs, long runId, long clockErrorNs, List<HostClock.Span> silences, boolean played) {
+    static final String SUFFIX = ".host.json";
+    static final String RECORD_SUFFIX = ".record.json.gz";
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    static HostLog read(Path file) throws IOException {
+        return JSON.readValue(file.toFile(), HostLog.class);
+    }
+
+    void write(Path folder) throws IOException {
+        JSON.writeValue(folder.resolve(host + SUFFIX).toFile(), this);
+    }
+}

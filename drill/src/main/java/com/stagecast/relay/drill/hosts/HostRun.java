@@ -1,0 +1,210 @@
+package com.stagecast.relay.drill.hosts;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.hosts.HostClock.Reading;
+import com.stagecast.relay.drill.hosts.HostList.Host;
+import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.real.Director;
+import com.stagecast.relay.drill.rig.real.Disks;
+import com.stagecast.relay.drill.rig.real.Premises;
+import com.stagecast.relay.drill.rig.real.ProcessFleet;
+import com.stagecast.relay.drill.rig.real.RealRig;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.keys.SafeFiles;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Runs one host's part of a {@link Plan}, from starting its nodes to writing its record. */
+public final class HostRun implements Premises {
+    /** The clock is set this long before the start, which leaves time to open the clients' threads. */
+    private static final long SET_CLOCK_NS = -2 * Timing.SECOND;
+
+    /** Over a round trip this short, nothing is assumed about its two directions. */
+    private static final long SHORT_TRIP_NS = 2 * Timing.MS;
+
+    private static final int SPARE_FILES = 1500;
+    private static final int LOG_TAIL_BYTES = 16 << 10;
+
+    private final Plan plan;
+    private final Host self;
+    private final long startMs;
+    private final ClusterDir dir;
+    private final Map<String, Address> ips = new HashMap<>();
+    private final Director director = new Director();
+
+    /**
+     * Prepares a run.
+     *
+     * @param startMs the Unix time at which it starts, the same on every host
+     * @param work where the nodes keep their data, each run in a folder of its own
+     */
+    public HostRun(Path planFolder, String host, long startMs, Path work) throws IOException {
+        plan = Plan.read(planFolder);
+        self = plan.hosts().host(host);
+        this.startMs = startMs;
+        for (Host each : plan.hosts().hosts()) {
+            try {
+                ips.put(each.name(), Address.of(new InetSocketAddress(InetAddress.getByName(each.address()), 0)));
+            } catch (UnknownHostException e) {
+                throw new IllegalArgumentException(host + " cannot resolve " + each.address(), e);
+            }
+        }
+        requireEnoughFiles();
+        dir = new ClusterDir(Files.createDirectories(work).toAbsolutePath().resolve(host + "-" + startMs));
+        if (!dir.exists()) {
+            Disks.copy(HostSecrets.of(planFolder, host).path().toRealPath(), dir.path());
+        }
+    }
+
+    /** Returns when the drill is over everywhere, with this host's files in {@code out}. */
+    public void run(Path out, Consumer<String> progress) throws IOException {
+        boolean returning = dir.exists();
+        if (!returning && System.currentTimeMillis() > startMs + SET_CLOCK_NS / Timing.MS) {
+            throw new IllegalArgumentException("the start is past, or too near for the nodes to come up");
+        }
+        Files.createDirectories(out);
+        director.setZero(System.nanoTime() + (startMs - System.currentTimeMillis()) * Timing.MS);
+        Layout layout = plan.layout(this::ip);
+        ProcessFleet fleet = new ProcessFleet(plan.scenario(), layout, this);
+        RealRig.Parts parts = new RealRig.Parts(
+                layout, fleet, dir, apiUrls(layout), plan.scenario().seed());
+        try (HostClock clock =
+                        new HostClock(clockOf(self), clockOf(plan.seating().director()), runId(), startMs);
+                HostRig rig = new HostRig(plan, self, parts, director)) {
+            layout.nodes().forEach(fleet::start);
+            progress.accept("%s has started its nodes, %.1f s before the start"
+                    .formatted(self.name(), -director.nowNs() / 1e9));
+            (returning ? serve() : play(rig, clock, out, progress)).write(out);
+        } finally {
+            keepLogs(layout.nodes(), fleet, out);
+        }
+        Disks.remove(dir.path());
+    }
+
+    private HostLog play(HostRig rig, HostClock clock, Path out, Consumer<String> progress) throws IOException {
+        // An old reading has drifted, however short its round trip was.
+        director.runUntil(SET_CLOCK_NS - 5 * Timing.SECOND);
+        clock.forget();
+        director.runUntil(Math.max(SET_CLOCK_NS, director.nowNs() + Timing.SECOND / 2));
+        Reading first = clock.best();
+        if (first == null) {
+            throw new IOException(
+                    "the reference clock on " + plan.seating().director().name()
+                            + " does not answer; it must run the same plan with the same start");
+        }
+        director.setZero(first.zeroNs());
+        rig.open(ip(self));
+        Player.play(plan.scenario(), rig, progress).write(out.resolve(self.name() + HostLog.RECORD_SUFFIX));
+        clock.forget();
+        director.runUntil(plan.endNs() - Timing.SECOND / 2);
+        // A host that stays cut off has no clients, so its first reading is all that matters.
+        Reading last = Objects.requireNonNullElse(clock.best(), first);
+        long errorNs = Math.max(errorNs(first), Math.abs(last.zeroNs() - first.zeroNs()) + errorNs(last));
+        HostLog log = new HostLog(self.name(), startMs, runId(), errorNs, clock.silences(first.zeroNs()), true);
+        director.runUntil(plan.endNs());
+        return log;
+    }
+
+    /** After a power cut the host has lost its part of the play, but its nodes must come back. */
+    private HostLog serve() {
+        HostClock.Span outage = new HostClock.Span(0, director.nowNs());
+        director.runUntil(plan.endNs());
+        return new HostLog(self.name(), startMs, runId(), 0, List.of(outage), false);
+    }
+
+    private long errorNs(Reading reading) {
+        long tripNs = reading.roundTripNs();
+        return Math.max(Math.min(tripNs, SHORT_TRIP_NS), (long)
+                        (tripNs * plan.hosts().asymmetry()))
+                / 2;
+    }
+
+    @Override
+    public ClusterDir dir() {
+        return dir;
+    }
+
+    @Override
+    public boolean isHere(Node node) {
+        return node.machine().equals(self.name());
+    }
+
+    @Override
+    public boolean isSpread() {
+        return true;
+    }
+
+    @Override
+    public void describe(List<Node> nodes) throws IOException {
+        VoiceTuning tuning = new VoiceTuning(plan.hosts().framesPerDatagram(), VoiceTuning.AUTO, "");
+        List<NodeConfig> configs = nodes.stream()
+                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(tuning) : NodeConfig.of(node))
+                .toList();
+        SafeFiles.writePublic(dir.clusterFile(), new ClusterFile(configs).toToml());
+    }
+
+    /** By the address as the host list writes it, which is what the certificates name. */
+    private List<URI> apiUrls(Layout layout) {
+        return layout.nodes(Role.REGISTRY, "").stream()
+                .map(node -> {
+                    String host = plan.hosts().host(node.machine()).address();
+                    int port = NodeConfig.of(node)
+                            .addressOf(NodeConfig.Service.API)
+                            .port();
+                    return URI.create("https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
+                })
+                .toList();
+    }
+
+    private void requireEnoughFiles() {
+        long needed = plan.listeners().getOrDefault(self.name(), 0L) + SPARE_FILES;
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                && system.getMaxFileDescriptorCount() < needed) {
+            throw new IllegalArgumentException("%s needs %d open files for its listeners, and may have %d (ulimit -Hn)"
+                    .formatted(self.name(), needed, system.getMaxFileDescriptorCount()));
+        }
+    }
+
+    private static void keepLogs(List<Node> nodes, ProcessFleet fleet, Path out) throws IOException {
+        for (Node node : nodes) {
+            if (Files.exists(fleet.log(node))) {
+                byte[] log = Files.readAllBytes(fleet.log(node));
+                Files.write(
+                        out.resolve(node.name() + ".log"),
+                        Arrays.copyOfRange(log, Math.max(0, log.length - LOG_TAIL_BYTES), log.length));
+            }
+        }
+    }
+
+    private long runId() {
+        return plan.runId(startMs);
+    }
+
+    private InetSocketAddress clockOf(Host host) {
+        return ip(host).withPort(plan.hosts().firstPort()).toSocketAddress();
+    }
+
+    private Address ip(Host host) {
+        return Objects.requireNonNull(ips.get(host.name()));
+    }
+}

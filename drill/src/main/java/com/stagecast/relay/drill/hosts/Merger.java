@@ -1,0 +1,135 @@
+package com.stagecast.relay.drill.hosts;
+
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.hosts.HostList.Host;
+import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.record.HostRecord;
+import com.stagecast.relay.drill.record.Incident;
+import com.stagecast.relay.drill.scenario.TimedFault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Gathers the hosts' records for the judge, and checks that together they are one whole run of the plan. */
+public final class Merger {
+    private final Plan plan;
+    private final Map<String, HostLog> logs = new LinkedHashMap<>();
+    private final List<HostRecord> records = new ArrayList<>();
+    private final List<String> troubles = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+
+    /** Reads the records anywhere under these folders. */
+    public Merger(Plan plan, List<Path> folders) throws IOException {
+        this.plan = plan;
+        for (Path folder : folders) {
+            try (Stream<Path> files = Files.walk(folder)) {
+                for (Path file : files.filter(each -> each.toString().endsWith(HostLog.SUFFIX))
+                        .sorted()
+                        .toList()) {
+                    read(file);
+                }
+            }
+        }
+        if (records.isEmpty()) {
+            throw new IllegalArgumentException("there is no host's record in " + folders);
+        }
+        for (Host host : plan.hosts().hosts()) {
+            HostLog log = logs.get(host.name());
+            if ((log == null || !log.played()) && !plan.hosts().outside().containsValue(host.name())) {
+                troubles.add("there is no record from " + host.name());
+            }
+        }
+        for (int number = 1; number <= plan.scenario().faults().size(); number++) {
+            check(number, plan.scenario().faults().get(number - 1));
+        }
+    }
+
+    /** The first of them carries whatever was wrong with the run as a whole, which makes it void. */
+    public List<HostRecord> records() {
+        List<HostRecord> all = new ArrayList<>(records);
+        all.set(0, all.getFirst().withTroubles(troubles));
+        return all;
+    }
+
+    /** The most by which the clocks of two hosts that played clients can have differed. */
+    public long clockErrorNs() {
+        Set<String> listening = plan.listeners().keySet();
+        return logs.values().stream()
+                .filter(log -> listening.contains(log.host()))
+                .map(HostLog::clockErrorNs)
+                .sorted(Comparator.reverseOrder())
+                .limit(2)
+                .reduce(0L, Long::sum);
+    }
+
+    /** When the operator's faults really happened. */
+    public List<String> notes() {
+        return notes;
+    }
+
+    private void read(Path file) throws IOException {
+        HostLog log = HostLog.read(file);
+        if (log.runId() != plan.runId(log.startMs())
+                || logs.values().stream().anyMatch(other -> other.startMs() != log.startMs())) {
+            throw new IllegalArgumentException(file + " is from another plan or another run");
+        }
+        if (logs.put(log.host(), log) != null) {
+            throw new IllegalArgumentException("there are two records from " + log.host());
+        }
+        if (log.played()) {
+            records.add(HostRecord.read(file.resolveSibling(log.host() + HostLog.RECORD_SUFFIX)));
+        }
+    }
+
+    private void check(int number, TimedFault timed) {
+        String name = "fault " + number;
+        String victim = plan.hosts().outside().get(number);
+        if (victim != null) {
+            checkOutside(name, timed, victim);
+        } else if (timed.fault().target() != Fault.Target.SPEAKER) {
+            Set<List<String>> picks = records.stream()
+                    .flatMap(record -> record.incidents().stream())
+                    .filter(incident ->
+                            incident.id().equals(name) && !incident.victims().isEmpty())
+                    .map(Incident::victims)
+                    .collect(Collectors.toSet());
+            if (picks.size() != 1) {
+                troubles.add("%s (%s) %s"
+                        .formatted(name, timed.describe(), picks.isEmpty() ? "hit nothing" : "hit each of " + picks));
+            }
+        }
+    }
+
+    /** The host's own clock questions went unanswered while it was cut off or stopped, which is the evidence. */
+    private void checkOutside(String name, TimedFault timed, String victim) {
+        long leadNs = Player.leadNs(plan.scenario());
+        long fromNs = leadNs + timed.atNs();
+        HostLog log = logs.get(victim);
+        if (log == null) {
+            notes.add(name + ": " + victim + " left no record, so the time of its loss is not known");
+            if (timed.fault().kind() != Fault.Kind.DESTROY) {
+                troubles.add("there is no record from " + victim);
+            }
+            return;
+        }
+        List<HostClock.Span> seen = log.silences().stream()
+                .filter(span -> span.toNs() > fromNs && span.fromNs() < fromNs + timed.lastsNs())
+                .toList();
+        if (seen.isEmpty()) {
+            troubles.add(name + " was left to the operator, but " + victim + " was never out of reach in its time");
+        }
+        for (HostClock.Span span : seen) {
+            String from = log.played() ? " from %.1f s".formatted((span.fromNs() - leadNs) / 1e9) : "";
+            notes.add("%s: %s was out of reach%s until %.1f s"
+                    .formatted(name, victim, from, (span.toNs() - leadNs) / 1e9));
+        }
+    }
+}

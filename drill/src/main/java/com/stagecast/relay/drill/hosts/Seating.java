@@ -1,0 +1,121 @@
+package com.stagecast.relay.drill.hosts;
+
+import com.stagecast.relay.drill.hosts.HostList.Duty;
+import com.stagecast.relay.drill.hosts.HostList.Host;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.scenario.Table;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Which host gets which node and which listener. It is a function of the host list and the number of cells, so every
+ * host works it out alike. Cells are dealt round the regions, and each takes a block of its region's hosts.
+ */
+final class Seating {
+    private final HostList list;
+    private final int cells;
+    private final int firstCells;
+    private final List<String> regions;
+    private final List<List<Host>> listenerSlotsByCell;
+
+    /** {@code cells} counts those that the scenario adds later too. */
+    Seating(HostList list, int firstCells, int cells) {
+        this.list = list;
+        this.firstCells = firstCells;
+        this.cells = cells;
+        for (Duty duty : List.of(Duty.CORE, Duty.VOICE, Duty.LISTENERS)) {
+            if (list.taking(duty).isEmpty()) {
+                throw new IllegalArgumentException("no host takes \"" + Table.word(duty) + "\"");
+            }
+        }
+        regions = list.taking(Duty.VOICE).stream().map(Host::region).distinct().toList();
+        listenerSlotsByCell =
+                IntStream.range(0, firstCells).mapToObj(this::listenerSlots).toList();
+    }
+
+    Host director() {
+        List<Host> speakers = list.taking(Duty.SPEAKERS);
+        return (speakers.isEmpty() ? list.taking(Duty.LISTENERS) : speakers).getFirst();
+    }
+
+    /** Ranks alternate between the lanes, and neighbouring ranks get different hosts, so the lanes share none. */
+    Host hostOf(Role role, String cell, int rank) {
+        List<Host> pool = switch (role) {
+            case REGISTRY, BROKER -> list.taking(Duty.CORE);
+            case DIRECTORY, BRIDGE ->
+                block(list.taking(Duty.CONTROL).isEmpty() ? Duty.VOICE : Duty.CONTROL, number(cell));
+            case VOICE -> byCores(block(Duty.VOICE, number(cell)));
+        };
+        int usable = role == Role.BROKER ? Math.max(1, pool.size() / 2 * 2) : pool.size();
+        return pool.get(rank % usable);
+    }
+
+    /** A listener prefers the cell that its number gives, modulo the cells. */
+    Host hostOf(long listener) {
+        List<Host> slots = listenerSlotsByCell.get((int) (listener % firstCells));
+        return slots.get((int) (listener / firstCells % slots.size()));
+    }
+
+    /**
+     * Hosts that only listen serve every cell of their region. One that has voice servers plays the listeners of its
+     * own cell if they are to be local, and otherwise those of the region's next cell, so that all cross the network.
+     */
+    private List<Host> listenerSlots(int cell) {
+        List<Integer> neighbours =
+                neighbours(cell).stream().filter(each -> each < firstCells).toList();
+        int next = neighbours.get((neighbours.indexOf(cell) + 1) % neighbours.size());
+        List<Host> shares = new ArrayList<>(inRegion(list.taking(Duty.LISTENERS), cell));
+        shares.removeIf(host -> host.takes(Duty.VOICE));
+        for (Host host : block(Duty.VOICE, list.localShare() > 0 ? cell : next)) {
+            if (host.takes(Duty.LISTENERS)) {
+                neighbours.forEach(_ -> shares.add(host));
+            }
+        }
+        return byCores(shares.isEmpty() ? list.taking(Duty.LISTENERS) : shares);
+    }
+
+    private List<Host> block(Duty duty, int cell) {
+        List<Host> pool = inRegion(list.taking(duty), cell);
+        List<Integer> neighbours = neighbours(cell);
+        int place = neighbours.indexOf(cell);
+        // A cell needs two hosts to lose one. With fewer than that for each, the cells share them all.
+        return pool.size() < 2 * neighbours.size()
+                ? pool
+                : pool.subList(place * pool.size() / neighbours.size(), (place + 1) * pool.size() / neighbours.size());
+    }
+
+    private List<Integer> neighbours(int cell) {
+        return IntStream.range(0, cells)
+                .filter(other -> (other - cell) % regions.size() == 0)
+                .boxed()
+                .toList();
+    }
+
+    private List<Host> inRegion(List<Host> hosts, int cell) {
+        String region = regions.get(cell % regions.size());
+        List<Host> there =
+                hosts.stream().filter(host -> host.region().equals(region)).toList();
+        return there.isEmpty() ? hosts : there;
+    }
+
+    /** Each host once for each of its cores, mixed so that any stretch of the list is in proportion. */
+    private static List<Host> byCores(List<Host> hosts) {
+        record Slot(Host host, double place) {}
+        return hosts.stream()
+                .flatMap(host ->
+                        IntStream.range(0, host.cores()).mapToObj(core -> new Slot(host, (core + 0.5) / host.cores())))
+                .sorted(Comparator.comparingDouble(Slot::place))
+                .map(Slot::host)
+                .toList();
+    }
+
+    private int number(String cell) {
+        return IntStream.range(0, cells)
+                .filter(number -> Layout.cellName(number).equals(cell))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,109 @@
+package com.stagecast.relay.drill.rig.real;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Share;
+import com.stagecast.relay.drill.scenario.RoomGroup;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.local.FreePorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+
+/** A drill's rig of real processes on this machine. Only a power loss needs root. */
+public final class LocalRig extends RealRig {
+    private static final long READY_WITHIN_NS = 240 * Timing.SECOND;
+    private static final long POLL_NS = 200 * Timing.MS;
+
+    /** Few enough that a thread can do all of their handshakes at once in well under a second. */
+    private static final int LISTENERS_PER_SHARD = 1000;
+
+    private LocalRig(Parts parts, Director director) throws IOException {
+        super(parts, director);
+    }
+
+    /** Starts the scenario's cluster in an empty folder, and returns when it is ready. Call it on the director. */
+    public static LocalRig start(Scenario scenario, Path folder) throws IOException {
+        Layout layout = layout(scenario);
+        ClusterDir dir = new ClusterDir(folder.toAbsolutePath());
+        ProcessFleet fleet = new ProcessFleet(scenario, layout, new Alone(dir));
+        Director director = new Director();
+        Runnable stop = fleet::close;
+        try {
+            layout.nodes().forEach(fleet::start);
+            LocalRig rig = new LocalRig(new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director);
+            stop = rig::close;
+            rig.awaitReady(fleet, director);
+            rig.injector().copyDisks();
+            director.setZero(System.nanoTime());
+            rig.addShards(scenario, director);
+            return rig;
+        } catch (IOException | RuntimeException e) {
+            stop.run();
+            throw e;
+        }
+    }
+
+    /** Each node has a loopback address of its own, in a block that another drill is unlikely to have drawn. */
+    private static Layout layout(Scenario scenario) throws IOException {
+        int port = FreePorts.forNodes(1);
+        AtomicInteger ip =
+                new AtomicInteger(0x7f000001 + (ThreadLocalRandom.current().nextInt(1, 200) << 8));
+        return new Layout(
+                scenario.scale(),
+                (_, cell, rank, region) ->
+                        Layout.Site.shared(cell, rank, region, Address.ipv4(ip.getAndIncrement(), port)));
+    }
+
+    private void awaitReady(ProcessFleet fleet, Director director) throws IOException {
+        for (List<String> awaited = awaited(); !awaited.isEmpty(); awaited = awaited()) {
+            if (!fleet.deaths().isEmpty()) {
+                throw new IOException(fleet.deaths().getFirst());
+            }
+            if (director.nowNs() > READY_WITHIN_NS) {
+                throw new IOException("the cluster never became ready; it still lacks " + awaited);
+            }
+            director.runUntil(director.nowNs() + POLL_NS);
+        }
+    }
+
+    private void addShards(Scenario scenario, Director director) throws IOException {
+        long listeners =
+                scenario.rooms().stream().mapToLong(RoomGroup::listeners).sum();
+        int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        for (int i = Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most); i > 0; i--) {
+            add(new SwarmShard(
+                    Swarm.onLoopback("clients-" + i), director, Integer.MAX_VALUE, UnaryOperator.identity()));
+        }
+    }
+
+    @Override
+    public Share share() {
+        return Share.ALL;
+    }
+
+    private record Alone(ClusterDir dir) implements Premises {
+        @Override
+        public boolean isHere(Node node) {
+            return true;
+        }
+
+        @Override
+        public boolean isSpread() {
+            return false;
+        }
+
+        @Override
+        public void describe(List<Node> nodes) throws IOException {
+            ClusterDir.create(dir.path(), ClusterFile.of(nodes));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package com.stagecast.relay.drill.rig.real;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.drill.fault.Status;
+import com.stagecast.relay.drill.rig.Usage;
+import java.io.BufferedReader;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** One life of a {@link DrillNode}, as the drill that started it sees it. */
+final class NodeProcess {
+    private final Process process;
+    private final Map<Long, CompletableFuture<Status>> questions = new ConcurrentHashMap<>();
+    private volatile Status latest = Status.UNKNOWN;
+    private volatile boolean started;
+    private volatile boolean killed;
+    private boolean paused;
+
+    /** {@code diedUnasked} is told why, on another thread. */
+    NodeProcess(Process process, Consumer<String> diedUnasked) {
+        this.process = process;
+        Thread.ofPlatform().daemon().name("replies-" + process.pid()).start(() -> {
+            String end = readReplies();
+            if (!killed) {
+                diedUnasked.accept(end);
+            }
+        });
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    /** Whether it would answer a question at once. */
+    boolean answers() {
+        return started && !paused && process.isAlive();
+    }
+
+    /** A stopped process reads nothing and its pipe would fill, so it must be told again when it resumes. */
+    void tell(Order order) {
+        if (paused) {
+            return;
+        }
+        try {
+            BufferedWriter out = process.outputWriter(UTF_8);
+            out.write(Order.write(order) + "\n");
+            out.flush();
+        } catch (IOException died) {
+            // The reader of its replies reports that.
+        }
+    }
+
+    CompletableFuture<Status> ask(Order order) {
+        CompletableFuture<Status> answer = new CompletableFuture<>();
+        questions.put(order.id(), answer);
+        tell(order);
+        return answer;
+    }
+
+    void setPaused(boolean stop) {
+        paused = stop;
+        (stop ? Signal.STOP : Signal.CONTINUE).send(process);
+    }
+
+    /** Returns at once; {@link #awaitExit} says when its ports and files are free. */
+    void kill() {
+        killed = true;
+        Signal.KILL.send(process);
+    }
+
+    void awaitExit() {
+        process.onExit().join();
+    }
+
+    Usage usage() {
+        return new Usage(
+                latest.counters(),
+                process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+    }
+
+    private String readReplies() {
+        try (BufferedReader in = process.inputReader(UTF_8)) {
+            for (String line = in.readLine(); line != null; line = in.readLine()) {
+                if (!line.startsWith("{")) {
+                    continue; // The JVM writes its own warnings here.
+                }
+                Order.Reply reply = Order.read(line, Order.Reply.class);
+                latest = reply.status();
+                started = true;
+                CompletableFuture<Status> question = questions.remove(reply.id());
+                if (question != null) {
+                    question.complete(reply.status());
+                }
+            }
+            return "exit status " + process.onExit().join().exitValue();
+        } catch (IOException e) {
+            return e.toString();
+        }
+    }
+}

@@ -1,0 +1,270 @@
+package com.stagecast.relay.drill.rig.real;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.fault.Fleet;
+import com.stagecast.relay.drill.fault.Status;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Tally;
+import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.scenario.RoomGroup;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of a drill that run on this machine, each a process of its own. A step for a node elsewhere does nothing.
+ * It belongs to the director, with whose thread the processes die.
+ */
+public final class ProcessFleet implements Fleet, AutoCloseable {
+    private static final long ANSWER_WITHIN_MS = 250;
+
+    /** Up to here the JVM that starts soonest is fast enough. */
+    private static final int LIGHT_LISTENERS = 2000;
+
+    private static final int LIGHT_ROOMS = 100;
+
+    private final Layout layout;
+    private final Premises premises;
+    private final LocalCluster cluster;
+    private final Jvm jvm;
+    private final Disks disks;
+    private final boolean rollsBack;
+    private final Map<String, Tenant> tenants = new LinkedHashMap<>();
+    private final List<String> troubles = new CopyOnWriteArrayList<>();
+    private final List<String> deaths = new CopyOnWriteArrayList<>();
+    private int described;
+    private long orders;
+
+    /** A node through all of its lives. */
+    private static final class Tenant {
+        final Tally tally = new Tally();
+        Conditions conditions = Conditions.NONE;
+
+        @Nullable
+        NodeProcess life;
+
+        @Nullable
+        NodeProcess dying;
+    }
+
+    public ProcessFleet(Scenario scenario, Layout layout, Premises premises) {
+        this.layout = layout;
+        this.premises = premises;
+        cluster = new LocalCluster(premises.dir());
+        boolean light =
+                scenario.rooms().stream().mapToLong(RoomGroup::listeners).sum() <= LIGHT_LISTENERS
+                        && scenario.rooms().stream().mapToLong(RoomGroup::count).sum() <= LIGHT_ROOMS;
+        jvm = (light ? Jvm.LIGHT : Jvm.LOADED).running(DrillNode.class);
+        rollsBack = has(scenario, Fault.Kind.DISK_ROLLBACK);
+        disks = disks(has(scenario, Fault.Kind.POWER_LOSS));
+    }
+
+    private static boolean has(Scenario scenario, Fault.Kind kind) {
+        return scenario.faults().stream().anyMatch(timed -> timed.fault().kind() == kind);
+    }
+
+    private Disks disks(boolean losesPower) {
+        try {
+            return losesPower ? Disks.images(premises.dir()) : Disks.folders(premises.dir());
+        } catch (IOException lacking) {
+            troubles.add(String.valueOf(lacking.getMessage()));
+            return Disks.folders(premises.dir());
+        }
+    }
+
+    @Override
+    public List<Node> nodes() {
+        return layout.nodes();
+    }
+
+    @Override
+    public boolean isSpread() {
+        return premises.isSpread();
+    }
+
+    @Override
+    public void start(Node node) {
+        try {
+            if (described < nodes().size()) {
+                described = nodes().size();
+                premises.describe(nodes());
+                tenants.values().forEach(this::brief);
+            }
+            Tenant tenant = premises.isHere(node) ? tenants.computeIfAbsent(node.name(), _ -> new Tenant()) : null;
+            if (tenant != null && tenant.life == null) {
+                awaitDeath(tenant);
+                tenant.life = new NodeProcess(
+                        cluster.start(node.name(), disks.attach(node, jvm)),
+                        how -> deaths.add(node.name() + " died unasked (" + how + "); see " + log(node)));
+                brief(tenant);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot start " + node.name() + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void kill(Node node) {
+        Tenant tenant = tenants.get(node.name());
+        if (tenant != null && tenant.life != null) {
+            tenant.tally.add(tenant.life.usage());
+            tenant.life.kill();
+            tenant.dying = tenant.life;
+            tenant.life = null;
+        }
+    }
+
+    @Override
+    public void pause(Node node) {
+        NodeProcess life = life(node);
+        if (life != null) {
+            life.setPaused(true);
+        }
+    }
+
+    @Override
+    public void resume(Node node) {
+        Tenant tenant = tenants.get(node.name());
+        if (tenant != null && tenant.life != null) {
+            tenant.life.setPaused(false);
+            brief(tenant);
+        }
+    }
+
+    @Override
+    public void impose(Node node, Conditions conditions) {
+        Tenant tenant = tenants.get(node.name());
+        if (tenant != null) {
+            tenant.conditions = conditions;
+            brief(tenant);
+        }
+    }
+
+    @Override
+    public void disk(Node node, DiskAction action) {
+        Tenant tenant = tenants.get(node.name());
+        if (tenant == null || !Disks.stores(node) || (action == DiskAction.COPY && !rollsBack)) {
+            return;
+        }
+        awaitDeath(tenant);
+        try {
+            switch (action) {
+                case COPY -> keepCopy(node, isRunning(node));
+                case ROLL_BACK -> disks.rollBack(node);
+                case WIPE -> disks.wipe(node);
+                case LOSE_UNSYNCED -> disks.cutPower(node);
+            }
+        } catch (IOException e) {
+            troubles.add("the disk fault on " + node.name() + " missed: " + e.getMessage());
+        }
+    }
+
+    private void keepCopy(Node node, boolean running) throws IOException {
+        if (running) {
+            pause(node);
+        }
+        try {
+            disks.keepCopy(node);
+        } finally {
+            if (running) {
+                resume(node);
+            }
+        }
+    }
+
+    @Override
+    public Map<String, Status> status(List<Node> nodes, String room) {
+        Map<String, CompletableFuture<Status>> asked = new HashMap<>();
+        for (Node node : nodes) {
+            Tenant tenant = tenants.get(node.name());
+            if (tenant != null && tenant.life != null && tenant.life.answers()) {
+                asked.put(
+                        node.name(),
+                        tenant.life
+                                .ask(order(tenant, room))
+                                .completeOnTimeout(Status.UNKNOWN, ANSWER_WITHIN_MS, TimeUnit.MILLISECONDS));
+            }
+        }
+        Map<String, Status> statuses = new TreeMap<>();
+        asked.forEach((name, answer) -> statuses.put(name, answer.join()));
+        return statuses;
+    }
+
+    public boolean isRunning(Node node) {
+        NodeProcess life = life(node);
+        return life != null && life.answers();
+    }
+
+    /** The nodes here that have yet to bind their ports. */
+    public List<String> starting() {
+        return tenants.entrySet().stream()
+                .filter(each ->
+                        each.getValue().life != null && !each.getValue().life.isStarted())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public Path log(Node node) {
+        return cluster.log(node.name());
+    }
+
+    Map<String, Usage> usage() {
+        status(nodes(), "");
+        Map<String, Usage> usage = new TreeMap<>();
+        tenants.forEach((name, tenant) ->
+                usage.put(name, tenant.tally.with(tenant.life == null ? new Usage(Map.of(), 0) : tenant.life.usage())));
+        return usage;
+    }
+
+    List<String> troubles() {
+        return Stream.concat(deaths.stream(), troubles.stream()).toList();
+    }
+
+    /** The nodes that ended without a fault, each with the cause. */
+    List<String> deaths() {
+        return List.copyOf(deaths);
+    }
+
+    @Override
+    public void close() {
+        nodes().forEach(this::kill);
+        tenants.values().forEach(ProcessFleet::awaitDeath);
+    }
+
+    private @Nullable NodeProcess life(Node node) {
+        Tenant tenant = tenants.get(node.name());
+        return tenant == null ? null : tenant.life;
+    }
+
+    private static void awaitDeath(Tenant tenant) {
+        if (tenant.dying != null) {
+            tenant.dying.awaitExit();
+            tenant.dying = null;
+        }
+    }
+
+    private void brief(Tenant tenant) {
+        if (tenant.life != null) {
+            tenant.life.tell(order(tenant, null));
+        }
+    }
+
+    private Order order(Tenant tenant, @Nullable String room) {
+        return new Order(++orders, layout.scale(), described, tenant.conditions, room);
+    }
+}

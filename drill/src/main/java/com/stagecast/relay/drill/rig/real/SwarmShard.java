@@ -1,0 +1,147 @@
+package com.stagecast.relay.drill.rig.real;
+
+import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.drill.rig.Device;
+import com.stagecast.relay.drill.rig.LinkModel;
+import com.stagecast.relay.drill.rig.LinkedDevice;
+import com.stagecast.relay.drill.rig.Port;
+import com.stagecast.relay.drill.rig.Shard;
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A thread of simulated clients with real sockets. */
+public final class SwarmShard implements Shard, AutoCloseable {
+    /** A burst of tasks gives way to the sockets this often, so that those who already listen do not fall behind. */
+    private static final long TASKS_FOR_NS = 2 * Timing.MS;
+
+    private final Swarm swarm;
+    private final Timer clock;
+    private final UnaryOperator<Machine> steer;
+    private final Agenda agenda = new Agenda();
+    private final SwarmClient alarm;
+    private int ghostsLeft;
+    private volatile boolean used;
+
+    /**
+     * Takes over a swarm.
+     *
+     * @param maxGhosts how many addresses it watches at a time after they were given up
+     * @param steer wraps each device, to change what it is told
+     */
+    public SwarmShard(Swarm swarm, Timer clock, int maxGhosts, UnaryOperator<Machine> steer) {
+        this.swarm = swarm;
+        this.clock = clock;
+        this.steer = steer;
+        ghostsLeft = maxGhosts;
+        alarm = swarm.ask(swarm::open).join();
+        swarm.post(() -> alarm.start(new Alarm()));
+    }
+
+    @Override
+    public void at(long timeNs, Runnable task) {
+        if (agenda.add(timeNs, task)) {
+            swarm.post(alarm::wake);
+        }
+    }
+
+    @Override
+    public Device open(long seed, LinkModel link, long wallOffsetMs, Device.Watcher watcher) {
+        used = true;
+        return new LinkedDevice(new SwarmPort(), clock, seed, link, wallOffsetMs, watcher);
+    }
+
+    @Override
+    public long takeLagNs() {
+        long lagNs = swarm.takeWorstLagNs();
+        return used ? lagNs : 0;
+    }
+
+    List<String> troubles() {
+        List<String> troubles = new ArrayList<>();
+        if (swarm.kernelDrops() > 0) {
+            troubles.add("simulated clients read too slowly, and lost " + swarm.kernelDrops() + " datagrams");
+        }
+        if (swarm.counters().get("loop_errors_total").value() > 0) {
+            troubles.add("a simulated client threw an exception; see the log");
+        }
+        return troubles;
+    }
+
+    @Override
+    public void close() {
+        swarm.close();
+    }
+
+    private final class Alarm implements Machine {
+        @Override
+        public void onDatagram(Address from, Reader datagram) {}
+
+        @Override
+        public long onTick() {
+            long untilNs = clock.nowNs() + TASKS_FOR_NS;
+            for (long nowNs = clock.nowNs(); nowNs < untilNs; nowNs = clock.nowNs()) {
+                Runnable due = agenda.takeDue(nowNs);
+                if (due == null) {
+                    break;
+                }
+                due.run();
+            }
+            long nextNs = agenda.nextNs();
+            return nextNs == Long.MAX_VALUE ? nextNs : swarm.nowNs() + nextNs - clock.nowNs();
+        }
+    }
+
+    private final class SwarmPort implements Port {
+        private SwarmClient client = swarm.open();
+        private @Nullable Machine machine;
+
+        @Override
+        public Env env() {
+            return client;
+        }
+
+        @Override
+        public void run(Machine device) {
+            machine = steer.apply(device);
+            client.start(machine);
+        }
+
+        @Override
+        public void wake() {
+            client.wake();
+        }
+
+        @Override
+        public void move(Machine ghost) {
+            close(ghost);
+            client = swarm.open();
+            if (machine != null) {
+                client.start(machine);
+            }
+        }
+
+        @Override
+        public void close(Machine ghost) {
+            SwarmClient old = client;
+            if (ghostsLeft == 0) {
+                old.close();
+                return;
+            }
+            ghostsLeft--;
+            old.start(ghost);
+            at(clock.nowNs() + HAUNT_NS, () -> {
+                ghostsLeft++;
+                old.close();
+            });
+        }
+    }
+}

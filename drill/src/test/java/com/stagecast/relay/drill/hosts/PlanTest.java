@@ -1,0 +1,135 @@
+package com.stagecast.relay.drill.hosts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlanTest {
+    private static final String FINAL = """
+            name = "final"
+            scale = { run_s = 100, cells = 6, voice_servers_per_cell = 40, seats_per_server = 8000 }
+            rooms = [{ id = "match", listeners = 1200000 }]
+            faults = [{ at_s = 50, for_s = 10, do = "vanish", role = "machine" }]
+            """;
+    private static final String APART = """
+            hosts = [
+              { name = "core{1..6}", cores = 8, takes = ["core"] },
+              { name = "voice{1..60}", cores = 8, takes = ["voice"] },
+              { name = "crowd{1..80}", cores = 8, takes = ["listeners"] },
+              { name = "studio", cores = 2, takes = ["speakers"] },
+            ]
+            """;
+    private static final String TOGETHER = """
+            hosts = [
+              { name = "core{1..2}", cores = 8, takes = ["core"] },
+              { name = "both{1..120}", cores = 8, takes = ["voice", "listeners"] },
+            ]
+            """;
+
+    @Test
+    void spreadsAFinalEvenlyAndKeepsCellsAndLanesApart() {
+        Plan plan = new Plan(Scenario.parse(FINAL), APART);
+        Map<String, List<Node>> byHost = nodes(plan).stream().collect(Collectors.groupingBy(Node::machine));
+
+        assertThat(plan.listeners())
+                .hasSize(80)
+                .allSatisfy((_, count) -> assertThat(count).isEqualTo(15_000));
+        assertThat(byHost).hasSize(66).allSatisfy((host, nodes) -> {
+            assertThat(nodes.stream().map(Node::cell).distinct()).hasSize(1);
+            assertThat(nodes.stream().filter(node -> node.has(Role.VOICE))).hasSize(host.startsWith("voice") ? 4 : 0);
+            assertThat(nodes.stream().filter(node -> node.has(Role.BRIDGE) || node.has(Role.BROKER)))
+                    .hasSizeLessThan(2);
+            assertThat(nodes.stream().map(node -> node.address().port()))
+                    .doesNotHaveDuplicates()
+                    .allMatch(port -> port > 14_000 && port < 14_100);
+        });
+    }
+
+    @Test
+    void listenersSitBesideTheirCellOnlyIfTheyAreToBeLocal() {
+        for (boolean local : List.of(true, false)) {
+            Plan plan = new Plan(Scenario.parse(FINAL), (local ? "local_share = 0.9\n" : "") + TOGETHER);
+            Map<String, String> cellOfHost =
+                    nodes(plan).stream().collect(Collectors.toMap(Node::machine, Node::cell, (cell, _) -> cell));
+            for (long listener = 0; listener < 2000; listener++) {
+                String cell = cellOfHost.get(plan.seating().hostOf(listener).name());
+                assertThat(("cell-" + (listener % 6 + 1)).equals(cell)).isEqualTo(local);
+            }
+        }
+    }
+
+    @Test
+    void eachHostGetsTheKeysOfItsOwnNodesPresentAndFutureAndNoRootSecret(@TempDir Path folder) throws IOException {
+        Scenario small = Scenario.parse("""
+                name = "small"
+                scale = { run_s = 20, cells = 1, voice_servers_per_cell = 2, seats_per_server = 10 }
+                rooms = [{ id = "match", listeners = 10 }]
+                events = [{ at_s = 5, do = "rejoin", cell = 1, replace_servers = 0.5 }]
+                """);
+        new Plan(small, TOGETHER.replace("120", "2")).write(folder);
+
+        assertThat(Plan.read(folder).scenario().name()).isEqualTo("small");
+        assertThat(folder.resolve("hosts/both1/keys").toFile().list())
+                .contains("cell-1-voice-1", "cell-1-voice-3")
+                .doesNotContain("cell-1-voice-2", "registry-1");
+        try (Stream<Path> files = Files.walk(folder)) {
+            assertThat(files.map(file -> file.getFileName().toString())).doesNotContain("cluster.key", "authority.key");
+        }
+    }
+
+    @Test
+    void namesWhatIsWrongWithAHostList() {
+        Map.of(
+                        APART.replace("cores = 2", "cores = 2, size = 1"),
+                        "unknown key hosts[4].size",
+                        APART.replace("[\"core\"]", "[\"cor\"]"),
+                        "must be one of core",
+                        APART.replace("[\"core\"]", "[]"),
+                        "no host takes \"core\"",
+                        APART.replace("studio", "core1"),
+                        "core1 twice",
+                        APART.replace("studio", "../studio"),
+                        "must be letters",
+                        APART + "outside = [{ fault = 1, host = \"crowd1\" }]",
+                        "cannot take listeners",
+                        APART + "outside = [{ fault = 2, host = \"voice1\" }]",
+                        "fault 2")
+                .forEach((list, cause) -> assertThatIllegalArgumentException()
+                        .isThrownBy(() -> new Plan(Scenario.parse(FINAL), list))
+                        .withMessageContaining(cause));
+    }
+
+    @Test
+    void aMangledHostListIsReadOrRefusedByName() {
+        SplittableRandom random = new SplittableRandom(1);
+        int refused = 0;
+        for (int i = 0; i < 2000; i++) {
+            char[] text = APART.toCharArray();
+            text[random.nextInt(text.length)] = APART.charAt(random.nextInt(text.length));
+            try {
+                HostList.parse(new String(text));
+            } catch (IllegalArgumentException named) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(1000, 1999);
+    }
+
+    private static List<Node> nodes(Plan plan) {
+        return plan.allNodes(_ -> Address.ipv4(0, 0));
+    }
+}
