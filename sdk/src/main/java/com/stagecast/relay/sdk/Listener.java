@@ -26,8 +26,8 @@ public final class Listener implements AutoCloseable {
     public static Listener join(String url, String token, ListenerOptions options, ListenerEvents events)
             throws IOException {
         Relay relay = Relay.resolve(url);
-        return new Listener(
-                new ClientLoop<>("stagecast-listener", env -> new ListenerMachine(env, relay, token, options, events)));
+        return new Listener(new ClientLoop<>(
+                "stagecast-listener", relay, env -> new ListenerMachine(env, relay, token, options, events)));
     }
 
     public ListenerStats stats() {

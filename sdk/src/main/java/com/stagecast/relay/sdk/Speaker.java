@@ -22,7 +22,9 @@ public final class Speaker implements AutoCloseable {
     public static Speaker connect(String url, String token, SpeakerEvents events) throws IOException {
         Relay relay = Relay.resolve(url);
         return new Speaker(new ClientLoop<>(
-                "stagecast-speaker", env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, events)));
+                "stagecast-speaker",
+                relay,
+                env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, events)));
     }
 
     /** Sends a packet that was captured just now. Without the floor it is dropped. */

@@ -1,8 +1,10 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
@@ -25,6 +27,7 @@ public final class UpCommand implements Callable<Integer> {
     private static final int USUAL_PORT = 7400;
     private static final int MAX_NODES = 100;
     private static final Duration READY_WITHIN = Duration.ofMinutes(2);
+    private static final Duration LINK_LIFE = Duration.ofDays(1);
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -73,7 +76,9 @@ public final class UpCommand implements Callable<Integer> {
         if (port == 0) {
             port = FreePorts.areFree(USUAL_PORT, (int) nodes) ? USUAL_PORT : FreePorts.forNodes((int) nodes);
         }
-        return ClusterFile.of(Layout.compact(cells, voiceServers, seats, port));
+        return new ClusterFile(Layout.compact(cells, voiceServers, seats, port).stream()
+                .map(node -> NodeConfig.of(node).with(new EdgeSettings(List.of(), node.has(Role.VOICE))))
+                .toList());
     }
 
     private void startMissingNodes(ClusterDir dir) throws IOException {
@@ -98,6 +103,13 @@ public final class UpCommand implements Callable<Integer> {
         }
     }
 
+    private static String roomPage(ClusterDir dir, ClusterFile file) throws IOException {
+        long nowMs = System.currentTimeMillis();
+        Claims guest = new Claims("guest", "final", Claims.Access.SPEAKER, nowMs, nowMs + LINK_LIFE.toMillis());
+        return file.nodes(Role.VOICE).getFirst().url(NodeConfig.Service.EDGE) + "/#token="
+                + dir.minter().mint(guest);
+    }
+
     private void printHowToUse(ClusterDir dir) throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         ClusterFile file = dir.read();
@@ -115,6 +127,7 @@ public final class UpCommand implements Callable<Integer> {
                 dir.apiUrls().getFirst(),
                 dir.authorityFile(),
                 file.nodes(Role.VOICE).getFirst().url(NodeConfig.Service.METRICS));
+        out.println("  room page  " + roomPage(dir, file));
         out.println();
         if (spec.commandLine().getParseResult().hasMatchedOption("--dir")) {
             out.println("  export STAGECAST_DIR='" + dir.path().toString().replace("'", "'\\''") + "'");

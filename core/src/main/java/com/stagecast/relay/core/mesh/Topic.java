@@ -17,5 +17,7 @@ public enum Topic {
     /** Between voice servers of one cell. */
     PEER,
     /** Commands that a member of the registry hands to its leader. */
-    PROPOSAL
+    PROPOSAL,
+    /** Between the voice server of a WebRTC player and its standby. */
+    WEBRTC
 }

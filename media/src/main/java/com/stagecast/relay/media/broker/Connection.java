@@ -18,12 +18,14 @@ final class Connection {
     final Microphone microphone;
     final PeerClock clock = new PeerClock();
     long heardNs;
+    boolean idle;
     private long spentUntilNs;
 
     Connection(Session session, Claims claims, SpeakMessage.Hello hello, byte[] pass, Microphone microphone) {
         this.session = session;
         this.claims = claims;
         this.hello = hello;
+        idle = hello.yields();
         this.pass = pass;
         this.microphone = microphone;
     }

@@ -42,7 +42,7 @@ final class Microphone {
     boolean claim(Connection connection, long itsBase, long nowNs, long wallMs) {
         if (!isLive(connection)) {
             boolean isNewer = itsBase > base || (itsBase == 0 && !connection.hello.yields());
-            if (!isNewer && connections.stream().anyMatch(c -> isLive(c) && nowNs - c.heardNs < DEAD_AFTER_NS)) {
+            if (!isNewer && connections.stream().anyMatch(other -> keepsOut(other, connection, nowNs))) {
                 return false;
             }
             source = connection.hello.source();
@@ -51,6 +51,11 @@ final class Microphone {
         }
         base = Math.max(base, itsBase);
         return true;
+    }
+
+    /** An idle source gives way to one that has audio. Two idle ones leave things as they are. */
+    private boolean keepsOut(Connection holder, Connection claimant, long nowNs) {
+        return isLive(holder) && nowNs - holder.heardNs < DEAD_AFTER_NS && (claimant.idle || !holder.idle);
     }
 
     boolean isLive(Connection connection) {

@@ -114,9 +114,10 @@ final class Speakers implements Guests {
             case FRAMES -> onFrames(connection, in, now);
             case CLOCK -> connection.clock.onAnswer(in.u64(), in.varint(), now);
             case PING -> {
-                long base = SpeakMessage.Ping.read(in).base();
+                SpeakMessage.Ping ping = SpeakMessage.Ping.read(in);
+                connection.idle = ping.idle();
                 connection.session.moveTo(from); // a speaker is sent no audio, and the answer is no longer than this
-                claim(connection, base);
+                claim(connection, ping.base());
             }
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");

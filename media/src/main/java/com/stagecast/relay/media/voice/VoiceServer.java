@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
+import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -23,6 +24,7 @@ public final class VoiceServer implements Machine {
     private final Audiences audiences;
     private final Seats seats;
     private final Admission admission;
+    private final Door door;
     private final RemoteListeners remote;
     private final LocalListeners local;
     private long stepAtNs;
@@ -41,7 +43,7 @@ public final class VoiceServer implements Machine {
         Rules rules = new Rules(mesh.catalog(), context.self());
         seats = new Seats(env, audiences, roster, rules);
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, fanOut);
-        Door door = new Door(context, mesh, roster.peers());
+        door = new Door(context, mesh, roster.peers());
         remote = new RemoteListeners(context, admission, seats, fanOut, new Standbys(mesh, roster), door);
         local = new LocalListeners(env, admission, seats);
         mesh.serve(remote);
@@ -50,6 +52,14 @@ public final class VoiceServer implements Machine {
 
     public Mesh mesh() {
         return mesh;
+    }
+
+    public Peers peers() {
+        return roster.peers();
+    }
+
+    public Door door() {
+        return door;
     }
 
     public LocalListeners local() {

@@ -51,7 +51,8 @@ public record RelayUrl(List<InetSocketAddress> doors, byte[] clusterKey) {
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(clusterKey);
     }
 
-    private static String format(InetSocketAddress door) {
+    /** A door as {@code HOST:PORT}. */
+    public static String format(InetSocketAddress door) {
         String host = door.getHostString();
         return (host.contains(":") ? "[" + host + "]" : host) + ":" + door.getPort();
     }

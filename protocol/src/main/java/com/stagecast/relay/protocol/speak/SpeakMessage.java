@@ -50,17 +50,22 @@ public enum SpeakMessage {
         }
     }
 
-    /** Keeps the session, and tells the highest base that any broker has given this source, or 0. */
-    public record Ping(long base) {
+    /**
+     * Keeps the session.
+     *
+     * @param base the highest that any broker has given this source, or 0
+     * @param idle whether this is a yielding source with no audio to send, which keeps no other source out
+     */
+    public record Ping(long base, boolean idle) {
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 104;
 
         public Writer write(Writer out) {
-            return PING.start(out).varint(base).padTo(BYTES);
+            return PING.start(out).varint(base).bool(idle).padTo(BYTES);
         }
 
         public static Ping read(Reader in) {
-            Ping ping = new Ping(in.varint());
+            Ping ping = new Ping(in.varint(), in.bool());
             in.skip(BYTES - in.position());
             return ping;
         }

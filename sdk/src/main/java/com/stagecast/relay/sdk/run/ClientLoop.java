@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -21,7 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Runs one client's machine on a daemon thread, with a UDP socket of its own. */
+/** Runs one client's machine on a daemon thread, with a UDP socket of its own and a {@link Fallback} for it. */
 public final class ClientLoop<M extends Machine> implements Env {
     private static final int DATAGRAMS_PER_TICK = 256;
     private static final long ORIGIN_NS = System.nanoTime() - 1000 * Timing.SECOND;
@@ -32,12 +33,14 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final Object turn = new Object();
     private final Selector selector;
     private final DatagramChannel channel;
+    private final Fallback fallback;
     private final M machine;
     private final Thread thread;
     private volatile boolean stopped;
 
     /** Builds the machine on the caller's thread, so that bad arguments are thrown there, and starts it. */
-    public ClientLoop(String name, Function<Env, M> build) throws IOException {
+    public ClientLoop(String name, Relay relay, Function<Env, M> build) throws IOException {
+        fallback = new Fallback(relay.gateways(), counters, this::wake);
         machine = build.apply(this);
         selector = Selector.open();
         channel = DatagramChannel.open();
@@ -96,6 +99,12 @@ public final class ClientLoop<M extends Machine> implements Env {
 
     @Override
     public void send(Address to, byte[] datagram, int length) {
+        if (!fallback.send(to, datagram, length, nowNs())) {
+            sendByUdp(to, datagram, length);
+        }
+    }
+
+    private void sendByUdp(Address to, byte[] datagram, int length) {
         try {
             channel.send(ByteBuffer.wrap(datagram, 0, length), to.toSocketAddress());
         } catch (IOException | IllegalArgumentException e) {
@@ -131,7 +140,9 @@ public final class ClientLoop<M extends Machine> implements Env {
                         machine.onDatagram(
                                 Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
                         buffer.clear();
+                        fallback.onUdpAnswered();
                     }
+                    serveFallback();
                     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
                         task.run();
                     }
@@ -141,6 +152,23 @@ public final class ClientLoop<M extends Machine> implements Env {
             throw new UncheckedIOException("the client's socket failed", e);
         } finally {
             stopped = true;
+            fallback.close();
         }
+    }
+
+    private void serveFallback() {
+        Fallback.Arrival next;
+        for (int i = 0; i < DATAGRAMS_PER_TICK && (next = fallback.receive(nowNs())) != null; i++) {
+            machine.onDatagram(next.peer(), new Reader(next.datagram()));
+        }
+        fallback.closeSilent(nowNs());
+        Fallback.Arrival trial = fallback.udpTrial(nowNs());
+        if (trial != null) {
+            sendByUdp(trial.peer(), trial.datagram(), trial.datagram().length);
+        }
+    }
+
+    private void wake() {
+        selector.wakeup();
     }
 }

@@ -25,6 +25,9 @@ public final class SpeakerMachine implements Machine {
     /** While another source is live, a yielding one asks this often whether it has died. */
     private static final long WAITING_PING_INTERVAL_NS = 40 * Timing.MS;
 
+    /** A yielding source that has been offered no frame for this long makes way for one that has. */
+    private static final long IDLE_AFTER_NS = 200 * Timing.MS;
+
     /** The last frame before a silence has no successor to repeat it, so it is sent again on its own. */
     private static final int TAIL_REPEATS = 2;
 
@@ -39,6 +42,7 @@ public final class SpeakerMachine implements Machine {
     private final List<BrokerLine> lines;
     private final SleepWatch sleep;
     private final Take take;
+    private final boolean yields;
     private final RecentFrames recent = new RecentFrames();
     private final Writer out = new Writer();
     private byte[] pass = new byte[0];
@@ -47,6 +51,8 @@ public final class SpeakerMachine implements Machine {
     private long base;
     private long highest;
     private boolean waiting;
+    private boolean idle;
+    private long offeredNs;
     private long toldGrant;
     private int toldLanes;
     private long wokeNs;
@@ -68,6 +74,7 @@ public final class SpeakerMachine implements Machine {
                 new BrokerLine(env, relay.trust(), () -> hello(token, source, options)));
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
+        yields = options.yields();
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
     }
@@ -96,6 +103,7 @@ public final class SpeakerMachine implements Machine {
     /** Sends a frame that already has a count and a place on a timeline, as an RTP packet does. */
     public @Nullable Frame send(long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
         Frame.checkFits(payload, durationUs);
+        offeredNs = env.nowNs();
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
             return null;
@@ -143,9 +151,13 @@ public final class SpeakerMachine implements Machine {
         }
         long now = env.nowNs();
         watchForSleep();
+        if (idle != (yields && now - offeredNs > IDLE_AFTER_NS)) {
+            idle = !idle;
+            pingAtNs = 0;
+        }
         if (now >= pingAtNs) {
-            pingAtNs = now + (waiting && grant != 0 ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
-            sendToBoth(new SpeakMessage.Ping(base).write(out));
+            pingAtNs = now + (waiting && grant != 0 && !idle ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
+            sendToBoth(new SpeakMessage.Ping(base, idle).write(out));
         }
         if (tailsLeft > 0 && now >= tailAtNs) {
             tailsLeft--;
@@ -161,6 +173,7 @@ public final class SpeakerMachine implements Machine {
             end(refusal);
         }
         long next = Math.min(pingAtNs, tailsLeft > 0 ? tailAtNs : Long.MAX_VALUE);
+        next = yields && !idle ? Math.min(next, offeredNs + IDLE_AFTER_NS + 1) : next;
         next = Math.min(next, search.onTick(connected == 0));
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
     }

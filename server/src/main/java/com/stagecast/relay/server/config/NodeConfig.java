@@ -14,7 +14,7 @@ import java.util.List;
  * @param bind the address that its sockets listen on
  * @param hostNames DNS names that lead to it, for its TLS certificate and for URLs
  */
-public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, VoiceTuning tuning) {
+public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, VoiceTuning tuning, EdgeSettings edge) {
     /** How many ports a node owns, counting from its first. */
     public static final int PORTS = 8;
 
@@ -35,11 +35,20 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
 
     /** A node that binds the address that it advertises. */
     public static NodeConfig of(Node node) {
-        return new NodeConfig(node, node.address().toSocketAddress().getAddress(), List.of(), VoiceTuning.DEFAULT);
+        return new NodeConfig(
+                node,
+                node.address().toSocketAddress().getAddress(),
+                List.of(),
+                VoiceTuning.DEFAULT,
+                EdgeSettings.DEFAULT);
     }
 
     public NodeConfig with(VoiceTuning newTuning) {
-        return new NodeConfig(node, bind, hostNames, newTuning);
+        return new NodeConfig(node, bind, hostNames, newTuning, edge);
+    }
+
+    public NodeConfig with(EdgeSettings newEdge) {
+        return new NodeConfig(node, bind, hostNames, tuning, newEdge);
     }
 
     public String name() {

@@ -30,7 +30,9 @@ final class NodeTable {
             "seats",
             "frames_per_datagram",
             "send_threads",
-            "xdp_interface");
+            "xdp_interface",
+            "rtp_from",
+            "demo_backend");
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
     private static final Pattern IP_AND_PORT = Pattern.compile("(\\[.*]|[^:]*):([0-9]{1,5})");
@@ -51,6 +53,7 @@ final class NodeTable {
         onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
         onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
+        onlyFor(in, roles, List.of("rtp_from", "demo_backend"), Role.VOICE);
         Address address = address(in);
         InetAddress ip = address.toSocketAddress().getAddress();
         Node node = new Node(
@@ -68,7 +71,12 @@ final class NodeTable {
                 in.numberOrAuto("frames_per_datagram", 3),
                 in.numberOrAuto("send_threads", 64),
                 in.text("xdp_interface", ""));
-        return new NodeConfig(node, in.has("bind") ? ip(in, "bind", in.text("bind")) : ip, hostNames(in), tuning);
+        return new NodeConfig(
+                node,
+                in.has("bind") ? ip(in, "bind", in.text("bind")) : ip,
+                hostNames(in),
+                tuning,
+                EdgeSettings.read(in));
     }
 
     /** Leaves out what is at its default. */
@@ -93,6 +101,10 @@ final class NodeTable {
             putUnless(out, "frames_per_datagram", config.tuning().framesPerDatagram(), VoiceTuning.AUTO);
             putUnless(out, "send_threads", config.tuning().sendThreads(), VoiceTuning.AUTO);
             putUnless(out, "xdp_interface", config.tuning().xdpInterface(), "");
+            config.edge()
+                    .rtpFrom()
+                    .forEach(network -> out.withArrayProperty("rtp_from").add(network));
+            putUnless(out, "demo_backend", config.edge().demoBackend(), false);
         }
         return out;
     }

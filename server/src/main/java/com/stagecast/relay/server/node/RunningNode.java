@@ -8,6 +8,8 @@ import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.HttpServer;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
@@ -112,13 +114,24 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
-                case VOICE -> run(role, loop, VoiceServer::new);
+                case VOICE -> serveEdges(loop, run(role, loop, VoiceServer::new));
             }
             health.watch(label(role), loop);
             Counter catalogVersion = loop.counters().get("catalog_version");
             health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
         }
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
+        Counters counters = health.counters("edge");
+        Routes routes =
+                Edges.start(cluster, loop, voice.context(), voice.machine()).routes(counters);
+        if (config.edge().demoBackend()) {
+            keep(new DemoBackend(dir, credentials, routes));
+        }
+        TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
+        keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters));
     }
 
     private void serveApi(Started<Registry> registry) throws IOException {

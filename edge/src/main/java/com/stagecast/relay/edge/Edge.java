@@ -1,0 +1,110 @@
+package com.stagecast.relay.edge;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.http.AnyOrigin;
+import com.stagecast.relay.edge.http.RoomPage;
+import com.stagecast.relay.edge.http.Signalling;
+import com.stagecast.relay.edge.http.Signposts;
+import com.stagecast.relay.edge.ingest.Ingest;
+import com.stagecast.relay.edge.ingest.Ports;
+import com.stagecast.relay.edge.ingest.RtpPort;
+import com.stagecast.relay.edge.ingest.Whip;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Resources;
+import com.stagecast.relay.edge.session.Timers;
+import com.stagecast.relay.edge.socket.Sockets;
+import com.stagecast.relay.edge.webrtc.WebRtcPort;
+import com.stagecast.relay.edge.whep.Playback;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.sdk.Relay;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The standard ways in and out of one voice server: WHIP, WHEP, plain RTP and WebSockets. They share its thread and its
+ * admission. Build it, and call it, on that thread.
+ */
+public final class Edge {
+    private final NodeContext context;
+    private final VoiceServer voice;
+    private final EdgeConfig config;
+    private final WebRtcPort webRtc;
+    private final Playback playback;
+    private final Ingest ingest;
+    private final @Nullable RtpPort rtp;
+
+    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, Ports ports) throws IOException {
+        this.context = context;
+        this.voice = voice;
+        this.config = config;
+        Env env = context.env();
+        Timers timers = new Timers(env);
+        Relay relay = new Relay(List.of(config.ownVoice()), context.identity().trust());
+        ingest = new Ingest(context, voice.mesh().catalog(), relay, ports, timers);
+
+        Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
+        webRtc = new WebRtcPort(webRtcSocket.env(), new DtlsIdentity());
+        playback = new Playback(context, voice, webRtc, timers);
+        webRtcSocket.start().accept(new Machine() {
+            @Override
+            public void onDatagram(Address from, Reader datagram) {
+                webRtc.onDatagram(from, datagram);
+            }
+
+            @Override
+            public long onTick() {
+                long now = env.nowNs();
+                return Math.min(Math.min(webRtc.onTick(), playback.onTick(now)), timers.onTick(now));
+            }
+        });
+
+        if (config.rtpFrom() == null) {
+            rtp = null;
+        } else {
+            Ports.Opened rtpSocket = ports.open(config.bound().port() + RtpPort.OFFSET);
+            rtp = new RtpPort(rtpSocket.env(), ingest, config.rtpFrom());
+            rtpSocket.start().accept(rtp);
+        }
+    }
+
+    /** What the node's HTTP server is to serve. The counters are those of that server's thread. */
+    public Routes routes(Counters httpCounters) {
+        Routes routes = new Routes();
+        Resources resources = new Resources(context.env());
+        Signposts signposts = new Signposts(context.self(), voice, config);
+        new Signalling(this, context.env()::post, resources, signposts).addTo(new AnyOrigin(routes));
+        RoomPage.addTo(routes);
+        new Sockets(context, voice, signposts, httpCounters).addTo(routes, ingest, resources, config.ownVoice());
+        return routes;
+    }
+
+    /** WHEP. */
+    public void play(String token, Description offer, Client client) {
+        playback.play(token, offer, client);
+    }
+
+    /** WHIP. */
+    public void publish(String token, Description offer, Client client) {
+        Address self = context.self().address();
+        Counters counters = context.env().counters();
+        ingest.open(token, 0, client, source -> Whip.accept(source, webRtc, self, offer, counters, client));
+    }
+
+    public boolean takesRtp() {
+        return rtp != null;
+    }
+
+    public void registerRtp(int ssrc, String token, Client client) {
+        Objects.requireNonNull(rtp, "plain RTP is off").register(ssrc, token, client);
+    }
+}

@@ -1,0 +1,154 @@
+package com.stagecast.relay.edge.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.edge.Edge;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.sdp.SdpException;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Resources;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.host.http.Request;
+import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.protocol.wire.Reason;
+import java.net.URLEncoder;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** WHIP (RFC 9725), WHEP and the registration of plain RTP, for callers from any origin. */
+public final class Signalling {
+    private static final String SDP = "application/sdp";
+    private static final String SESSIONS = "/v1/sessions/";
+
+    private final Edge edge;
+    private final Executor loop;
+    private final Resources resources;
+    private final Signposts signposts;
+
+    public Signalling(Edge edge, Executor loop, Resources resources, Signposts signposts) {
+        this.edge = edge;
+        this.loop = loop;
+        this.resources = resources;
+        this.signposts = signposts;
+    }
+
+    public void addTo(AnyOrigin routes) {
+        routes.add("POST", "/v1/whep", request -> onOffer(request, true));
+        routes.add("POST", "/v1/whip", request -> onOffer(request, false));
+        routes.add("PUT", "/v1/rtp/{ssrc}", this::onRtp);
+        routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
+        routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, _ -> patch(request)));
+        for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
+            routes.add("GET", path, _ -> Response.empty(204).now());
+            routes.addPreflight(path);
+        }
+    }
+
+    private CompletionStage<Response> onOffer(Request request, boolean listens) {
+        String type = request.header("Content-Type");
+        if (type == null || !type.toLowerCase(Locale.ROOT).startsWith(SDP)) {
+            return Response.text(415, "send an offer as " + SDP + "\n").now();
+        }
+        try {
+            Description offer = new Description(new String(request.body(), UTF_8));
+            if (listens ? !offer.receivesAudio() : !offer.sendsAudio()) {
+                return Response.text(422, "the offer must " + (listens ? "receive" : "send") + " audio\n")
+                        .now();
+            }
+            return listens
+                    ? open(request, true, (token, client) -> edge.play(token, offer, client))
+                    : open(request, false, (token, client) -> edge.publish(token, offer, client));
+        } catch (SdpException e) {
+            return Response.text(400, e.getMessage() + "\n").now();
+        }
+    }
+
+    private CompletionStage<Response> onRtp(Request request) {
+        String ssrc = request.param("ssrc");
+        if (!edge.takesRtp()) {
+            return Response.text(403, "plain RTP is off on this node: set rtp_from in the cluster file\n")
+                    .now();
+        } else if (!ssrc.matches("\\d{1,10}") || Long.parseLong(ssrc) >= 1L << 32) {
+            return Response.text(400, "an SSRC is a number below 2^32\n").now();
+        }
+        return open(request, false, (token, client) -> edge.registerRtp(Integer.parseUnsignedInt(ssrc), token, client));
+    }
+
+    private CompletionStage<Response> open(Request request, boolean redirects, BiConsumer<String, Client> opener) {
+        String token = request.bearer() != null ? request.bearer() : request.query("token");
+        if (token == null) {
+            return Refusals.of(Reason.BAD_TOKEN, 0).now();
+        }
+        Call call = new Call(token, redirects && request.query("moved") == null);
+        loop.execute(() -> opener.accept(token, call));
+        return call.response;
+    }
+
+    private CompletionStage<Response> withSession(Request request, Function<Session, Response> action) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Resources.Resource resource = resources.find(request.param("name"));
+                    return resource == null
+                            ? Response.text(404, "there is no such session\n")
+                            : action.apply(resource.session());
+                },
+                loop);
+    }
+
+    private static Response delete(Session session) {
+        session.close();
+        return Response.empty(200);
+    }
+
+    /** A lite agent learns the client's addresses from its checks, so trickled candidates need no action. */
+    private static Response patch(Request request) {
+        String match = request.header("If-Match");
+        return match != null && match.contains("*")
+                ? Response.text(422, "ICE cannot be restarted: post a new offer\n")
+                : Response.empty(204);
+    }
+
+    private final class Call implements Client {
+        final CompletableFuture<Response> response = new CompletableFuture<>();
+        private @Nullable String tokenToRedirect;
+        private Resources.@Nullable Resource resource;
+
+        Call(String token, boolean mayRedirect) {
+            tokenToRedirect = mayRedirect ? token : null;
+        }
+
+        @Override
+        public void onOpened(Session session, String answer) {
+            tokenToRedirect = null;
+            resource = resources.add(session);
+            Response created = answer.isEmpty() ? Response.empty(201) : Response.of(201, SDP, answer.getBytes(UTF_8));
+            response.complete(created.withHeader("Location", signposts.ownUrl() + SESSIONS + resource.name()));
+        }
+
+        @Override
+        public void onChanged() {
+            if (resource != null) {
+                resource.onChanged();
+            }
+        }
+
+        @Override
+        public void onEnded(@Nullable Reason reason, int retryMs) {
+            String other = tokenToRedirect == null ? null : signposts.elsewhere(tokenToRedirect, reason);
+            if (resource != null) {
+                resource.onEnded(reason, retryMs);
+            } else if (other != null) {
+                // A browser drops its Authorization header when it is sent to another origin.
+                String url = other + "/v1/whep?moved&token=" + URLEncoder.encode(tokenToRedirect, UTF_8);
+                response.complete(Response.empty(307).withHeader("Location", url));
+            } else {
+                response.complete(Refusals.of(reason == null ? Reason.UNAVAILABLE : reason, retryMs));
+            }
+        }
+    }
+}

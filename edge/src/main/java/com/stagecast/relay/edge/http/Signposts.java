@@ -1,0 +1,65 @@
+package com.stagecast.relay.edge.http;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.door.Locate;
+import com.stagecast.relay.protocol.door.Route;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The URLs of voice nodes, and which of them to send a listener on to. It asks the same door as native clients do. */
+public final class Signposts {
+    private static final Set<Reason> TRY_ELSEWHERE =
+            Set.of(Reason.WRONG_SERVER, Reason.DRAINING, Reason.OVERLOADED, Reason.UNAVAILABLE);
+
+    private final Node self;
+    private final VoiceServer voice;
+    private final EdgeConfig config;
+
+    public Signposts(Node self, VoiceServer voice, EdgeConfig config) {
+        this.self = self;
+        this.voice = voice;
+        this.config = config;
+    }
+
+    /** Null for a node that joined the cluster after this one read the cluster file. */
+    public @Nullable String urlOf(Node node) {
+        return config.urls().get(node.name());
+    }
+
+    /** This very node, even if a request came through a load balancer. */
+    String ownUrl() {
+        return config.urls().getOrDefault(self.name(), "");
+    }
+
+    /** Where a listener who was refused here may fare better, if anywhere. Call it on the voice server's thread. */
+    public @Nullable String elsewhere(String token, @Nullable Reason refusal) {
+        if (refusal == null || !TRY_ELSEWHERE.contains(refusal) || !(route(token) instanceof Route.Seats seats)) {
+            return null;
+        }
+        Stream<Address> otherCells = seats.referrals().stream()
+                .filter(referral -> !referral.cell().equals(self.cell()))
+                .flatMap(referral -> referral.doors().stream());
+        return Stream.concat(seats.servers().stream(), otherCells)
+                .filter(address -> !address.equals(self.address()))
+                .flatMap(address -> voice.mesh().catalog().nodes(Role.VOICE).stream()
+                        .filter(node -> node.address().equals(address)))
+                .findFirst()
+                .map(this::urlOf)
+                .orElse(null);
+    }
+
+    private @Nullable Route route(String token) {
+        try {
+            return voice.door().route(new Locate(Locate.Purpose.JOIN, Locate.Step.AGAIN, TokenRoom.of(token), ""));
+        } catch (IllegalArgumentException namesNoRoom) {
+            return null;
+        }
+    }
+}

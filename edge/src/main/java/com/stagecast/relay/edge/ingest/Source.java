@@ -1,0 +1,127 @@
+package com.stagecast.relay.edge.ingest;
+
+import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One encoder's audio on its way to the brokers. */
+public final class Source implements Session, SpeakerEvents {
+    private final Env env;
+    private final Owner owner;
+    private final SpeakerMachine speaker;
+    private final RtpStream stream = new RtpStream();
+    private final List<Runnable> cleanups = new ArrayList<>();
+    private @Nullable Consumer<Source> ready;
+    private boolean ended;
+
+    record Owner(long room, String participant, Client client) {}
+
+    Source(Ports.Opened port, Relay relay, String token, SpeakerOptions options, Owner owner, Consumer<Source> ready) {
+        this.env = port.env();
+        this.owner = owner;
+        this.ready = ready;
+        speaker = new SpeakerMachine(env, relay, token, options, this);
+        port.start().accept(speaker);
+        cleanups.add(port.close());
+    }
+
+    /** Sends an Opus packet that was captured at this time on the server's clock. */
+    public void send(byte[] packet, long captureNs) {
+        int durationUs = durationUs(packet);
+        if (durationUs > 0) {
+            count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs())));
+        }
+    }
+
+    /** Sends the Opus packet that came under this RTP header. */
+    void send(RtpHeader header, byte[] packet) {
+        int durationUs = durationUs(packet);
+        if (durationUs > 0) {
+            RtpStream.Place place = stream.place(header, speaker.newestCount(), env.nowNs());
+            count(speaker.send(place.count(), place.mediaUs(), packet, durationUs, place.captureNs()));
+        }
+    }
+
+    @Override
+    public Status status() {
+        return Status.ofSpeaker(owner.room(), owner.participant(), speaker.grant() != 0);
+    }
+
+    @Override
+    public void close() {
+        end(null, 0);
+    }
+
+    @Override
+    public void onLanes(int connected) {
+        Consumer<Source> waiting = ready;
+        if (connected > 0 && waiting != null) {
+            ready = null;
+            waiting.accept(this);
+        }
+    }
+
+    @Override
+    public void onFloor(long grant) {
+        owner.client().onChanged();
+    }
+
+    @Override
+    public void onEnded(Reason reason) {
+        end(reason, 0);
+    }
+
+    void whenEnded(Runnable cleanup) {
+        cleanups.add(cleanup);
+    }
+
+    void endIfUnconnected(int retryMs) {
+        if (ready != null) {
+            end(Reason.UNAVAILABLE, retryMs);
+        }
+    }
+
+    void end(@Nullable Reason reason, int retryMs) {
+        if (!ended) {
+            ended = true;
+            ready = null;
+            speaker.close();
+            cleanups.forEach(Runnable::run);
+            owner.client().onEnded(reason, retryMs);
+        }
+    }
+
+    /** Returns 0 for a packet that cannot be sent, and counts it. */
+    private int durationUs(byte[] packet) {
+        if (packet.length > Frame.MAX_PAYLOAD_BYTES) {
+            env.counters().dropped("ingest_oversize").increment();
+            return 0;
+        }
+        try {
+            return Opus.durationUs(packet);
+        } catch (MalformedException e) {
+            env.counters().dropped("ingest_not_opus").increment();
+            return 0;
+        }
+    }
+
+    private void count(@Nullable Frame sent) {
+        (sent == null
+                        ? env.counters().dropped("ingest_no_floor")
+                        : env.counters().get("ingest_frames_total"))
+                .increment();
+    }
+}

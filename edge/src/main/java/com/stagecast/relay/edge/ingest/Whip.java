@@ -1,0 +1,71 @@
+package com.stagecast.relay.edge.ingest;
+
+import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.edge.rtp.Srtp;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.webrtc.Connection;
+import com.stagecast.relay.edge.webrtc.WebRtcPort;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Reader;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** A WebRTC encoder's connection: it opens the audio packets, and drops the rest. */
+public final class Whip implements Connection.Events {
+    private final Source source;
+    private final Counters counters;
+    private final Connection connection;
+    private final int payloadType;
+    private @Nullable Srtp srtp;
+    private long newestIndex = -1;
+
+    private Whip(Source source, WebRtcPort port, Description offer, Counters counters) {
+        this.source = source;
+        this.counters = counters;
+        payloadType = offer.payloadType();
+        connection = port.accept(offer, this);
+    }
+
+    /** Answers the offer, and feeds the source from then on. */
+    public static void accept(
+            Source source, WebRtcPort port, Address self, Description offer, Counters counters, Client client) {
+        Connection connection = new Whip(source, port, offer, counters).connection;
+        source.whenEnded(() -> connection.close(true));
+        client.onOpened(source, port.answer(offer, connection, List.of(self), OptionalInt.empty()));
+    }
+
+    @Override
+    public void onKeys(SrtpKeys keys) {
+        srtp = new Srtp(keys.receiving());
+    }
+
+    @Override
+    public void onPacket(Reader packet) {
+        RtpHeader header = RtpHeader.read(packet);
+        if (header.isRtcp()) {
+            return;
+        }
+        if (srtp == null || header.payloadType() != payloadType) {
+            counters.dropped("ingest_not_audio").increment();
+            return;
+        }
+        long index = newestIndex < 0 ? header.sequence() : header.indexNear(newestIndex);
+        byte[] body = index > newestIndex ? srtp.open(packet.array(), packet.position(), packet.limit(), index) : null;
+        if (body == null) {
+            counters.dropped("forged_or_replayed").increment();
+            return;
+        }
+        newestIndex = index;
+        connection.ice().heard();
+        source.send(header, header.withoutPadding(body));
+    }
+
+    @Override
+    public void onLost() {
+        source.close();
+    }
+}

@@ -1,0 +1,86 @@
+package com.stagecast.relay.edge.session;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reason;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions that were opened over HTTP, under the secret names that their URLs end in. */
+public final class Resources {
+    private final Env env;
+    private final Map<String, Resource> byName = new HashMap<>();
+
+    /** One session, and the status socket that follows it if there is one. */
+    public final class Resource {
+        private final String name;
+        private final Session session;
+        private @Nullable Client follower;
+
+        private Resource(String name, Session session) {
+            this.name = name;
+            this.session = session;
+        }
+
+        public String name() {
+            return name;
+        }
+
+        public Session session() {
+            return session;
+        }
+
+        public void onChanged() {
+            if (follower != null) {
+                follower.onChanged();
+            }
+        }
+
+        public void onEnded(@Nullable Reason reason, int retryMs) {
+            byName.remove(name);
+            if (follower != null) {
+                follower.onEnded(reason, retryMs);
+            }
+        }
+    }
+
+    public Resources(Env env) {
+        this.env = env;
+    }
+
+    public Resource add(Session session) {
+        byte[] secret = new byte[16];
+        env.random().nextBytes(secret);
+        Resource resource = new Resource(HexFormat.of().formatHex(secret), session);
+        byName.put(resource.name, resource);
+        return resource;
+    }
+
+    public @Nullable Resource find(String name) {
+        return byName.get(name);
+    }
+
+    /** Tells the client of the session's status and its end. The session outlives a follower that leaves. */
+    public void follow(String name, Client follower) {
+        Resource resource = byName.get(name);
+        if (resource == null || resource.follower != null) {
+            follower.onEnded(null, 0);
+            return;
+        }
+        resource.follower = follower;
+        follower.onOpened(
+                new Session() {
+                    @Override
+                    public Status status() {
+                        return resource.session.status();
+                    }
+
+                    @Override
+                    public void close() {
+                        resource.follower = null;
+                    }
+                },
+                "");
+    }
+}

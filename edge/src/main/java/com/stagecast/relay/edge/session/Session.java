@@ -1,0 +1,27 @@
+package com.stagecast.relay.edge.session;
+
+/** One client's stay on an edge, as a listener or a speaker. Use it on the voice server's thread. */
+public interface Session {
+    Status status();
+
+    /** Ends it at the client's wish. */
+    void close();
+
+    /**
+     * What a client is told about its session.
+     *
+     * @param ageNs how old the room's last frame was when it left this server
+     * @param hasStandby whether another server would carry on if this one died
+     * @param mustMove whether the client should connect again, because this server is being drained
+     * @param onAir whether the brokers take this session's audio
+     */
+    record Status(long room, String participant, long ageNs, boolean hasStandby, boolean mustMove, boolean onAir) {
+        public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
+            return new Status(room, participant, ageNs, standby, move, false);
+        }
+
+        public static Status ofSpeaker(long room, String participant, boolean onAir) {
+            return new Status(room, participant, 0, false, false, onAir);
+        }
+    }
+}

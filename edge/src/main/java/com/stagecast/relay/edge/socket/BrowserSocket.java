@@ -1,0 +1,166 @@
+package com.stagecast.relay.edge.socket;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.edge.ingest.Source;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.wire.Reason;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A browser's WebSocket: a listener's, a speaker's, or one that only follows a WebRTC session. docs/browsers.md has the
+ * messages. Netty's calls arrive on the HTTP thread and are passed on; the session lives on the voice server's.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
+final class BrowserSocket extends SocketHandler implements Client {
+    private static final int MAX_QUESTION_CHARS = 32;
+
+    private final Sockets sockets;
+    private final Opener opener;
+    private volatile @Nullable Channel channel;
+    private volatile @Nullable Question question;
+    private boolean introduced;
+
+    private String credential = "";
+    private @Nullable Session session;
+    private boolean gone;
+
+    /** Asks for the session, on the voice server's thread. */
+    interface Opener {
+        void open(String credential, Channel channel, Client client);
+    }
+
+    /** The client's last reading of its own clock, and ours when that arrived. */
+    private record Question(String asked, long heardNs) {}
+
+    BrowserSocket(Sockets sockets, Opener opener) {
+        super(sockets.httpCounters);
+        this.sockets = sockets;
+        this.opener = opener;
+    }
+
+    @Override
+    void onOpen(ChannelHandlerContext context) {
+        channel = context.channel();
+    }
+
+    @Override
+    void onMessage(WebSocketFrame message) {
+        if (message instanceof TextWebSocketFrame text) {
+            onText(text.text());
+        } else if (message.content().readableBytes() > Long.BYTES) {
+            long captureNs = message.content().readLong() * 1000;
+            byte[] packet = ByteBufUtil.getBytes(message.content());
+            sockets.env.post(() -> {
+                if (session instanceof Source source) {
+                    source.send(packet, Math.max(0, captureNs));
+                }
+            });
+        } else {
+            counters.dropped("malformed").increment();
+        }
+    }
+
+    private void onText(String text) {
+        if (!introduced) {
+            introduced = true;
+            sockets.env.post(() -> {
+                credential = text;
+                opener.open(text, channel(), this);
+            });
+        } else if (text.length() <= MAX_QUESTION_CHARS) {
+            boolean first = question == null;
+            question = new Question(text, sockets.env.nowNs());
+            if (first) {
+                onSecond();
+            }
+        }
+    }
+
+    @Override
+    void onSecond() {
+        sockets.env.post(this::onChanged);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        sockets.env.post(() -> {
+            gone = true;
+            if (session != null) {
+                session.close();
+            }
+        });
+    }
+
+    @Override
+    public void onOpened(Session opened, String answer) {
+        credential = "";
+        session = opened;
+        if (gone) {
+            opened.close();
+        }
+        onChanged();
+    }
+
+    @Override
+    public void onChanged() {
+        Question last = question;
+        if (session == null || last == null || gone) {
+            return;
+        }
+        Session.Status status = session.status();
+        Room room = sockets.voice.mesh().catalog().room(status.room());
+        Backlog.offer(
+                channel(),
+                text(message("status")
+                        .put("asked", last.asked())
+                        .put("heardMs", last.heardNs() / 1e6)
+                        .put("sentMs", sockets.env.nowNs() / 1e6)
+                        .put("server", sockets.self.name())
+                        .put("room", room == null ? "" : room.name())
+                        .put("participant", status.participant())
+                        .put(
+                                "speaker",
+                                room == null || room.floor().pending()
+                                        ? ""
+                                        : room.floor().speaker())
+                        .put("ageMs", status.ageNs() / 1e6)
+                        .put("standby", status.hasStandby())
+                        .put("move", status.mustMove())
+                        .put("onAir", status.onAir())));
+    }
+
+    @Override
+    public void onEnded(@Nullable Reason reason, int retryMs) {
+        session = null;
+        ObjectNode end = message("end")
+                .put(
+                        "reason",
+                        reason == null ? "connection_lost" : reason.name().toLowerCase(Locale.ROOT))
+                .put("retryMs", retryMs)
+                .put("elsewhere", sockets.signposts.elsewhere(credential, reason));
+        Backlog.offer(channel(), text(end));
+        channel().close();
+    }
+
+    private Channel channel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    private static ObjectNode message(String type) {
+        return JsonNodeFactory.instance.objectNode().put("type", type);
+    }
+
+    private static TextWebSocketFrame text(ObjectNode message) {
+        return new TextWebSocketFrame(message.toString());
+    }
+}

@@ -1,0 +1,67 @@
+package com.stagecast.relay.edge.socket;
+
+import com.stagecast.relay.protocol.env.Counters;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.concurrent.TimeUnit;
+
+/** What all our WebSockets share: a small backlog, and an end for a client that is silent, or floods. */
+@SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close or a timer
+abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
+    /** Audio to a departed listener must stop within 10 s. */
+    private static final int SILENT_SECONDS = 8;
+
+    /** Room for a speaker's frames of 2.5 ms, and for a backlog of a few seconds. */
+    private static final int MAX_MESSAGES_PER_SECOND = 1000;
+
+    /** Those of the HTTP server's thread. */
+    final Counters counters;
+
+    private int messages;
+    private int silentSeconds;
+
+    SocketHandler(Counters counters) {
+        this.counters = counters;
+    }
+
+    abstract void onOpen(ChannelHandlerContext context);
+
+    abstract void onMessage(WebSocketFrame message);
+
+    void onSecond() {}
+
+    @Override
+    public final void handlerAdded(ChannelHandlerContext context) {
+        Backlog.limit(context.channel());
+        onOpen(context);
+        context.executor().schedule(() -> tick(context), 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected final void channelRead0(ChannelHandlerContext context, WebSocketFrame message) {
+        silentSeconds = 0;
+        if (++messages > MAX_MESSAGES_PER_SECOND) {
+            counters.dropped("socket_too_fast").increment();
+        } else {
+            onMessage(message);
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        counters.dropped("socket_failed").increment();
+        context.close();
+    }
+
+    private void tick(ChannelHandlerContext context) {
+        messages = 0;
+        if (++silentSeconds > SILENT_SECONDS) {
+            counters.dropped("socket_silent").increment();
+            context.close();
+        } else if (context.channel().isActive()) {
+            onSecond();
+            context.executor().schedule(() -> tick(context), 1, TimeUnit.SECONDS);
+        }
+    }
+}

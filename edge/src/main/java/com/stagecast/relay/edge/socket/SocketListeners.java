@@ -1,0 +1,140 @@
+package com.stagecast.relay.edge.socket;
+
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reason;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Browsers that listen over a WebSocket. They are seated on the voice server's thread, which hands each frame over once;
+ * the HTTP thread writes the copies, so no socket can hold up the rest of the server.
+ */
+final class SocketListeners {
+    /** The HTTP thread cannot keep up with its listeners if a frame waits this long for it. */
+    private static final long BEHIND_NS = 20_000_000;
+
+    private static final long BEHIND_COUNTS_FOR_NS = 200_000_000;
+    private static final int BUSY_RETRY_MS = 1000;
+
+    private final Env env;
+    private final LocalListeners seats;
+    private final Map<Long, Crowd> crowds = new HashMap<>();
+    private final Counter delivered;
+    private final Counter stalled;
+    private final Counter tooOld;
+    private volatile long behindUntilNs;
+
+    SocketListeners(Env env, LocalListeners seats, Counters httpCounters) {
+        this.env = env;
+        this.seats = seats;
+        delivered = httpCounters.get("socket_deliveries_total");
+        stalled = httpCounters.dropped("socket_stalled");
+        tooOld = httpCounters.dropped("socket_too_old");
+    }
+
+    void seat(String token, Channel channel, Client client) {
+        if (env.nowNs() < behindUntilNs) {
+            client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
+        } else {
+            Listener listener = new Listener(channel, client);
+            listener.seat = seats.seat(token, listener);
+        }
+    }
+
+    private final class Crowd {
+        final long room;
+        final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+        final LocalListeners.Handle watch;
+        long ageNs;
+
+        Crowd(long room, Channel first) {
+            this.room = room;
+            watch = seats.watch(room, frame -> {
+                long postedNs = env.nowNs();
+                ageNs = postedNs - frame.captureNs();
+                first.eventLoop().execute(() -> fanOut(frame, first.alloc().directBuffer(), postedNs));
+            });
+        }
+
+        private void fanOut(Frame frame, ByteBuf message, long postedNs) {
+            if (env.nowNs() - postedNs > BEHIND_NS) {
+                behindUntilNs = env.nowNs() + BEHIND_COUNTS_FOR_NS;
+            }
+            message.writeLong(frame.grant()).writeLong(frame.sequence()).writeLong(frame.captureNs() / 1000);
+            message.writeInt(frame.durationUs()).writeBytes(frame.payload());
+            for (Channel channel : channels) {
+                if (frame.isTooOld(env.nowNs())) {
+                    tooOld.increment();
+                } else {
+                    boolean sent = Backlog.offer(channel, new BinaryWebSocketFrame(message.retainedDuplicate()));
+                    (sent ? delivered : stalled).increment();
+                }
+            }
+            message.release();
+        }
+    }
+
+    private final class Listener implements LocalListeners.Events, Session {
+        private final Channel channel;
+        private final Client client;
+        private LocalListeners.Handle seat = () -> {};
+        private @Nullable Crowd crowd;
+        private String participant = "";
+        private boolean mustMove;
+
+        Listener(Channel channel, Client client) {
+            this.channel = channel;
+            this.client = client;
+        }
+
+        @Override
+        public void onSeated(long room, String name, byte[] pass) {
+            participant = name;
+            crowd = crowds.computeIfAbsent(room, _ -> new Crowd(room, channel));
+            crowd.channels.add(channel);
+            env.counters().get("socket_listeners").add(1);
+            client.onOpened(this, "");
+        }
+
+        @Override
+        public void onMove(boolean leaveCell) {
+            mustMove = true;
+        }
+
+        @Override
+        public void onEnded(Reason reason, int retryMs) {
+            close();
+            client.onEnded(reason, retryMs);
+        }
+
+        @Override
+        public Status status() {
+            return Status.ofListener(
+                    crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs, false, mustMove);
+        }
+
+        @Override
+        public void close() {
+            seat.close();
+            if (crowd != null && crowd.channels.remove(channel)) {
+                env.counters().get("socket_listeners").add(-1);
+                if (crowd.channels.isEmpty()) {
+                    crowds.remove(crowd.room);
+                    crowd.watch.close();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package com.stagecast.relay.edge.socket;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.http.Signposts;
+import com.stagecast.relay.edge.ingest.Ingest;
+import com.stagecast.relay.edge.session.Resources;
+import com.stagecast.relay.edge.socket.Tunnel.Destination;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.concurrent.CompletableFuture;
+
+/** The WebSockets of a voice node. */
+public final class Sockets {
+    final Env env;
+    final Node self;
+    final VoiceServer voice;
+    final Signposts signposts;
+    final Counters httpCounters;
+
+    public Sockets(NodeContext context, VoiceServer voice, Signposts signposts, Counters httpCounters) {
+        this.env = context.env();
+        this.self = context.self();
+        this.voice = voice;
+        this.signposts = signposts;
+        this.httpCounters = httpCounters;
+    }
+
+    public void addTo(Routes routes, Ingest ingest, Resources resources, Address ownVoice) {
+        SocketListeners listeners = new SocketListeners(env, voice.local(), httpCounters);
+        routes.webSocket("/v1/listen", _ -> new BrowserSocket(this, listeners::seat));
+        routes.webSocket(
+                "/v1/speak",
+                _ -> new BrowserSocket(
+                        this,
+                        (token, _, client) -> ingest.open(token, 0, client, source -> client.onOpened(source, ""))));
+        routes.webSocket(
+                "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
+        routes.webSocket(
+                "/v1/tunnel/{to}",
+                request -> new Tunnel(
+                        httpCounters,
+                        CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post)));
+    }
+
+    /** A tunnel leads only to ports of the cluster that are open to any client anyway. */
+    private Destination destination(String to, Address ownVoice) {
+        if (to.equals("door") || to.equals(self.address().toString())) {
+            return new Destination.Reachable(ownVoice);
+        }
+        for (Node node : voice.mesh().catalog().nodes()) {
+            if (node.has(Role.BROKER) && to.equals(node.addressOf(Role.BROKER).toString())) {
+                return new Destination.Reachable(node.addressOf(Role.BROKER));
+            } else if (node.has(Role.VOICE) && to.equals(node.address().toString())) {
+                String url = signposts.urlOf(node);
+                return url == null ? new Destination.Reachable(node.address()) : new Destination.Elsewhere(url);
+            }
+        }
+        return new Destination.Unknown();
+    }
+}

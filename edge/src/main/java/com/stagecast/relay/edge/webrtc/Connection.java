@@ -1,0 +1,164 @@
+package com.stagecast.relay.edge.webrtc;
+
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.dtls.DtlsSession;
+import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.ice.IceAgent;
+import com.stagecast.relay.edge.ice.IceCredentials;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One WebRTC client on the {@link WebRtcPort}: its path, its handshake, and how long it may stay silent. */
+public final class Connection {
+    private static final long SETUP_NS = 10 * Timing.SECOND;
+
+    /** Browsers check every 2.5 to 5 s by themselves. Audio to a departed listener must stop within 10 s. */
+    private static final Patience IN_USE = new Patience(3 * Timing.SECOND, 8 * Timing.SECOND);
+
+    /** Browsers forget an unused path after 30 s, and some NATs after 20 s. */
+    private static final Patience IN_RESERVE = new Patience(8 * Timing.SECOND, 20 * Timing.SECOND);
+
+    final List<Address> checkedFrom = new ArrayList<>(2);
+
+    private final Env env;
+    private final WebRtcPort port;
+    private final IceAgent ice;
+    private final Events events;
+    private final long openedNs;
+    private @Nullable Handshake handshake;
+    private Patience patience = IN_USE;
+    private boolean secured;
+
+    public interface Events {
+        /** The client has reached this server. */
+        default void onCheck() {}
+
+        default void onKeys(SrtpKeys keys) {}
+
+        /** Takes an SRTP or SRTCP packet that came from one of the client's addresses, and may be forged. */
+        default void onPacket(Reader packet) {}
+
+        /** The client said goodbye, fell silent or never finished connecting. */
+        void onLost();
+    }
+
+    private record Patience(long askAfterNs, long giveUpAfterNs) {}
+
+    Connection(Env env, WebRtcPort port, IceCredentials credentials, Events events) {
+        this.env = env;
+        this.port = port;
+        this.events = events;
+        ice = new IceAgent(env, credentials);
+        openedNs = env.nowNs();
+    }
+
+    public IceAgent ice() {
+        return ice;
+    }
+
+    /** Says that the keys came from the server that shook hands, and whether audio goes from here for now. */
+    public void holdsKeys(boolean inUse) {
+        secured = true;
+        patience = inUse ? IN_USE : IN_RESERVE;
+        ice.heard();
+    }
+
+    /** Returns false while the client has not proved any address. */
+    public boolean send(Writer packet) {
+        Address path = ice.path();
+        if (path != null) {
+            env.send(path, packet.array(), packet.length());
+        }
+        return path != null;
+    }
+
+    /** A client that is not told keeps listening to the standby. */
+    public void close(boolean tellClient) {
+        if (handshake != null) {
+            handshake.session.close(tellClient);
+        }
+        port.forget(this);
+    }
+
+    void expectHandshake(DtlsIdentity identity, Description offer) {
+        handshake = new Handshake(identity, offer.fingerprint(), offer.isPassive());
+    }
+
+    void onCheck(Address from) {
+        events.onCheck();
+        if (handshake != null && handshake.asClient) {
+            handshake.startWith(from);
+        }
+    }
+
+    void onDtls(Address from, byte[] datagram) {
+        if (handshake == null || !handshake.session.onDatagram(datagram)) {
+            env.counters().dropped("unwanted_dtls").increment();
+        } else {
+            handshake.startWith(from);
+        }
+    }
+
+    void onPacket(Reader packet) {
+        events.onPacket(packet);
+    }
+
+    void tend(long nowNs) {
+        if (secured ? ice.silentNs() > patience.giveUpAfterNs() : nowNs - openedNs > SETUP_NS) {
+            env.counters()
+                    .get(secured ? "webrtc_lost_total:silent" : "webrtc_lost_total:never_connected")
+                    .increment();
+            events.onLost();
+        } else {
+            ice.tend(patience.askAfterNs());
+        }
+    }
+
+    private final class Handshake implements DtlsSession.Events {
+        final DtlsSession session = new DtlsSession(env::post, this);
+        final boolean asClient;
+        private final DtlsIdentity identity;
+        private final byte[] peerFingerprint;
+        private @Nullable Address peer;
+
+        Handshake(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
+            this.identity = identity;
+            this.peerFingerprint = peerFingerprint;
+            this.asClient = asClient;
+        }
+
+        void startWith(Address from) {
+            peer = from;
+            session.start(identity, peerFingerprint, asClient);
+        }
+
+        @Override
+        public void send(byte[] datagram) {
+            if (peer != null) {
+                env.send(peer, datagram, datagram.length);
+            }
+        }
+
+        @Override
+        public void onKeys(SrtpKeys keys) {
+            env.counters().get("dtls_handshakes_total").increment();
+            holdsKeys(true);
+            events.onKeys(keys);
+        }
+
+        @Override
+        public void onClosed() {
+            env.counters()
+                    .get(secured ? "webrtc_lost_total:goodbye" : "webrtc_lost_total:bad_handshake")
+                    .increment();
+            events.onLost();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package com.stagecast.relay.edge.whep;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Timers;
+import com.stagecast.relay.edge.webrtc.WebRtcPort;
+import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** WHEP on one voice server: the players that called it, and those that it stands by for. */
+public final class Playback {
+    /** Small enough to spread a dead server's players over the cell, and large enough to keep heartbeats few. */
+    private static final int PLAYERS_PER_COHORT = 250;
+
+    private static final int BUSY_RETRY_MS = 1000;
+
+    final WebRtcPort port;
+    final Timers timers;
+    final Outbox outbox;
+
+    private final Env env;
+    private final Node self;
+    private final VoiceServer voice;
+    private final Heartbeat heartbeat;
+    private final Standby standby;
+    private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<OwnedCohort> fillingByRoom = new Long2ObjectOpenHashMap<>();
+
+    public Playback(NodeContext context, VoiceServer voice, WebRtcPort port, Timers timers) {
+        this.env = context.env();
+        this.self = context.self();
+        this.voice = voice;
+        this.port = port;
+        this.timers = timers;
+        outbox = new Outbox(env, voice.mesh(), timers);
+        heartbeat = new Heartbeat(voice.mesh(), self.name());
+        standby = new Standby(env, voice, port, self.seats());
+        voice.mesh().on(Topic.WEBRTC, this::onMessage);
+    }
+
+    /** Asks the voice server for a seat, and answers the offer once it has one. */
+    public void play(String token, Description offer, Client client) {
+        if (port.isBusy()) {
+            client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
+        } else {
+            new Application(offer, client).submit(token);
+        }
+    }
+
+    public long onTick(long nowNs) {
+        return Math.min(heartbeat.onTick(nowNs), standby.onTick(nowNs));
+    }
+
+    void remove(Player player, OwnedCohort cohort) {
+        players.remove(player.id());
+        env.counters().get("whep_players").set(players.size());
+        cohort.players.remove(player);
+        if (cohort.players.isEmpty()) {
+            cohort.close();
+            cohorts.remove(cohort.stream.id);
+            fillingByRoom.remove(cohort.stream.room, cohort);
+        }
+    }
+
+    private OwnedCohort cohortFor(long room) {
+        OwnedCohort cohort = fillingByRoom.get(room);
+        if (cohort != null && cohort.hasLiveStandby() && cohort.players.size() < PLAYERS_PER_COHORT) {
+            return cohort;
+        }
+        Node peer = voice.peers().standby(room);
+        if (cohort == null || peer != null || cohort.standby != null) {
+            cohort = new OwnedCohort(env, voice, heartbeat, room, peer);
+            cohorts.put(cohort.stream.id, cohort);
+            fillingByRoom.put(room, cohort);
+        }
+        return cohort;
+    }
+
+    private void onMessage(Link from, Reader in) {
+        if (from.role() != Role.VOICE) {
+            throw new MalformedException("only a voice server can be a standby");
+        }
+        Message kind = in.choice(Message.values());
+        long id = in.u64();
+        switch (kind) {
+            case EXPECT, KEYS, ENDED, BEAT -> standby.onMessage(from, kind, id, in);
+            case SEEN -> {
+                Player player = players.get(id);
+                if (player != null && player.isBackedBy(from.node())) {
+                    player.onSeenByStandby(in.u64());
+                }
+            }
+            case RECEIVED -> {
+                Message received = in.choice(Message.values());
+                outbox.onReceived(id, received);
+                Player player = players.get(id);
+                if (player != null && received == Message.KEYS) {
+                    player.onStandbyHasKeys();
+                }
+            }
+            case REPORT -> {
+                OwnedCohort cohort = cohorts.get(id);
+                if (cohort != null) {
+                    cohort.onReport(in);
+                }
+            }
+        }
+    }
+
+    private final class Application implements LocalListeners.Events {
+        private final Description offer;
+        private final Client client;
+        private LocalListeners.Handle seat = () -> {};
+        private @Nullable Player player;
+
+        Application(Description offer, Client client) {
+            this.offer = offer;
+            this.client = client;
+        }
+
+        void submit(String token) {
+            seat = voice.local().seat(token, this);
+        }
+
+        @Override
+        public void onSeated(long room, String participant, byte[] pass) {
+            OwnedCohort cohort = cohortFor(room);
+            Player.Admission admission = new Player.Admission(seat, room, participant, pass);
+            player = new Player(Playback.this, cohort, admission, offer, client);
+            cohort.players.add(player);
+            players.put(player.id(), player);
+            env.counters().get("whep_players").set(players.size());
+            player.start(offer, self.address());
+        }
+
+        @Override
+        public void onEnded(Reason reason, int retryMs) {
+            if (player == null) {
+                client.onEnded(reason, retryMs);
+            } else {
+                player.onSeatEnded(reason);
+            }
+        }
+
+        @Override
+        public void onMove(boolean leaveCell) {
+            if (player != null) {
+                player.onMove();
+            }
+        }
+    }
+}

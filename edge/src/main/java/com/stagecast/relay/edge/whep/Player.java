@@ -1,0 +1,153 @@
+package com.stagecast.relay.edge.whep;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.rtp.SrtpKey;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.edge.webrtc.Connection;
+import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** A seated WHEP listener, on the server that it called. */
+final class Player implements Session, Connection.Events {
+    /**
+     * A browser stops checking other paths once one answers. So ours answers only when the standby has been checked
+     * too, or after this long, for clients that try just the first address.
+     */
+    private static final long WAIT_FOR_STANDBY_NS = 400 * Timing.MS;
+
+    /** A client that reconnects while it still hears audio needs the old connection until the new one plays. */
+    private static final long LINGER_NS = 2 * Timing.SECOND;
+
+    private final Playback playback;
+    private final OwnedCohort cohort;
+    private final Admission admission;
+    private final Client client;
+    private final Connection connection;
+    private final int payloadType;
+    private @Nullable Keyed keyed;
+    private @Nullable Long standbyClaim;
+    private boolean standbyHasKeys;
+    private boolean mustMove;
+    private boolean ended;
+
+    /** What the voice server gave this listener. The pass resumes the seat on the standby. */
+    record Admission(LocalListeners.Handle seat, long room, String participant, byte[] pass) {}
+
+    private record Keyed(SrtpKey key, long base, Track track) {}
+
+    Player(Playback playback, OwnedCohort cohort, Admission admission, Description offer, Client client) {
+        this.playback = playback;
+        this.cohort = cohort;
+        this.admission = admission;
+        this.client = client;
+        payloadType = offer.payloadType();
+        connection = playback.port.accept(offer, this);
+    }
+
+    long id() {
+        return connection.ice().credentials().id();
+    }
+
+    void start(Description offer, Address self) {
+        Node standby = cohort.standby;
+        if (standby != null) {
+            Writer expect = Message.EXPECT.about(id()).u64(cohort.stream.id).varint(admission.room());
+            connection.ice().credentials().write(expect);
+            playback.outbox.send(standby.name(), id(), Message.EXPECT, expect);
+            connection.ice().hold();
+            playback.timers.after(WAIT_FOR_STANDBY_NS, connection.ice()::release);
+        }
+        List<Address> servers = standby == null ? List.of(self) : List.of(self, standby.address());
+        client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
+    }
+
+    void onSeenByStandby(long claim) {
+        if (standbyClaim == null) {
+            standbyClaim = claim;
+            cohort.onClaim(claim);
+            connection.ice().release();
+            shareKeys();
+        }
+    }
+
+    void onMove() {
+        mustMove = true;
+    }
+
+    void onStandbyHasKeys() {
+        standbyHasKeys = true;
+    }
+
+    @Override
+    public void onKeys(SrtpKeys keys) {
+        long base = cohort.stream.numbering.passed();
+        keyed = new Keyed(keys.sending(), base, new Track(connection, keys.sending(), payloadType, base));
+        cohort.stream.tracks.add(keyed.track());
+        shareKeys();
+    }
+
+    @Override
+    public Status status() {
+        boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
+        return Status.ofListener(admission.room(), admission.participant(), cohort.ageNs(), hasStandby, mustMove);
+    }
+
+    @Override
+    public void close() {
+        end(null, true);
+    }
+
+    @Override
+    public void onLost() {
+        end(null, false);
+    }
+
+    void onSeatEnded(Reason reason) {
+        if (reason == Reason.REPLACED) {
+            playback.timers.after(LINGER_NS, () -> end(reason, false));
+        } else if (reason == Reason.DRAINING && standbyHasKeys) {
+            playback.timers.after(2 * Standby.TAKE_FOR_GOOD_NS, () -> end(reason, false));
+        } else {
+            end(reason, true);
+        }
+    }
+
+    void end(@Nullable Reason reason, boolean tellBrowser) {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        connection.close(tellBrowser);
+        admission.seat().close();
+        if (keyed != null) {
+            cohort.stream.tracks.remove(keyed.track());
+        }
+        if (cohort.standby != null) {
+            playback.outbox.send(cohort.standby.name(), id(), Message.ENDED, Message.ENDED.about(id()));
+        }
+        playback.remove(this, cohort);
+        client.onEnded(reason, 0);
+    }
+
+    boolean isBackedBy(String node) {
+        return cohort.standby != null && cohort.standby.name().equals(node);
+    }
+
+    private void shareKeys() {
+        if (keyed != null && standbyClaim != null && cohort.standby != null) {
+            Writer message = cohort.writeMark(Message.KEYS.about(id()).u64(standbyClaim));
+            keyed.key().write(message);
+            message.u8(payloadType).varint(keyed.base()).bytes(admission.pass());
+            playback.outbox.send(cohort.standby.name(), id(), Message.KEYS, message);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package com.stagecast.relay.edge.whep;
+
+import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/**
+ * Where the last frame stands on a room's one RTP clock. Within a take the clock follows the speaker's own, and across
+ * takes and speakers it advances by the time that really passed, so a player sees a silence and never a restart.
+ *
+ * @param step how many packets on from the one before, so that a player can tell a loss from a silence
+ * @param afterSilence whether it starts a talk spurt, which RTP marks
+ */
+record Timeline(
+        long grant,
+        long sequence,
+        long mediaUs,
+        long durationUs,
+        long captureNs,
+        long positionUs,
+        long step,
+        boolean afterSilence) {
+
+    static final Timeline EMPTY = new Timeline(0, 0, 0, 0, 0, 0, 0, false);
+
+    private static final long MAX_STEP = 100;
+    private static final long SHORTEST_PACKET_US = 2500;
+
+    /** A source whose timestamps stray further than this from real time has restarted them. */
+    private static final long MAX_SKEW_US = Timing.SECOND / 1000;
+
+    boolean isBefore(Frame frame) {
+        return frame.isAfter(grant, sequence);
+    }
+
+    Timeline then(Frame frame) {
+        long elapsedUs = grant == 0 ? 0 : (frame.captureNs() - captureNs) / 1000;
+        long mediaStepUs = frame.mediaUs() - mediaUs;
+        long frames = frame.sequence() - sequence;
+        boolean sameTake = frame.grant() == grant
+                && !frame.startsTake()
+                && frames <= MAX_STEP
+                && mediaStepUs > 0
+                && Math.abs(mediaStepUs - elapsedUs) < MAX_SKEW_US;
+        long advanceUs = sameTake ? mediaStepUs : Math.max(durationUs, elapsedUs - elapsedUs % SHORTEST_PACKET_US);
+        return new Timeline(
+                frame.grant(),
+                frame.sequence(),
+                frame.mediaUs(),
+                frame.durationUs(),
+                frame.captureNs(),
+                positionUs + advanceUs,
+                sameTake ? frames : 1,
+                !sameTake || advanceUs >= frames * durationUs + SHORTEST_PACKET_US);
+    }
+
+    Timeline later(Timeline other) {
+        return other.grant > grant || (other.grant == grant && other.sequence > sequence) ? other : this;
+    }
+
+    int timestamp() {
+        return (int) Opus.ticksOf(positionUs);
+    }
+
+    void write(Writer out, long nowNs) {
+        out.varint(grant).varint(sequence).varint(mediaUs).varint(durationUs);
+        out.varint(Math.max(0, nowNs - captureNs) / 1000).varint(positionUs);
+    }
+
+    static Timeline read(Reader in, long nowNs) {
+        return new Timeline(
+                in.varint(), in.varint(), in.varint(), in.varint(), nowNs - in.varint() * 1000, in.varint(), 0, false);
+    }
+}

@@ -1,0 +1,148 @@
+package com.stagecast.relay.sdk.run;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a client's datagrams over WebSockets while UDP gets no answer, and goes back to UDP when it does. The machine
+ * above sees only a change of address. Each server has a tunnel of its own, so a standby does not share its primary's.
+ */
+final class Fallback {
+    /** Longer than the worst round trip and a few retries. */
+    private static final long UDP_UNANSWERED_NS = 1500 * Timing.MS;
+
+    private static final long TRY_UDP_EVERY_NS = Timing.SECOND;
+    private static final long REOPEN_AFTER_NS = 500 * Timing.MS;
+    private static final long UNANSWERED_NS = 5 * Timing.SECOND;
+    private static final int MAX_TUNNELS = 12;
+    private static final int QUEUED_DATAGRAMS = 256;
+
+    private final Map<Address, String> doors;
+    private final List<String> gateways;
+    private final Counters counters;
+    private final Runnable wake;
+    private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
+    private final BlockingQueue<Arrival> arrivals = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
+    private final AtomicLong overflowed = new AtomicLong();
+    private byte @Nullable [] question;
+    private long unansweredSinceNs = Long.MAX_VALUE;
+    private long tryUdpAtNs;
+    private int turn;
+
+    /** A datagram, and the address at the far end. */
+    record Arrival(Address peer, byte[] datagram) {}
+
+    private static final class Route {
+        final Tunnel tunnel;
+        final long openedNs;
+        long heardNs;
+
+        Route(Tunnel tunnel, long nowNs) {
+            this.tunnel = tunnel;
+            openedNs = nowNs;
+            heardNs = nowNs;
+        }
+    }
+
+    /** {@code doors} has the base URL of each door's HTTP server. {@code wake} is called from other threads. */
+    Fallback(Map<Address, String> doors, Counters counters, Runnable wake) {
+        this.doors = doors;
+        this.gateways = new ArrayList<>(doors.values());
+        this.counters = counters;
+        this.wake = wake;
+    }
+
+    /** Returns false if the datagram should go by UDP. */
+    boolean send(Address to, byte[] bytes, int length, long nowNs) {
+        unansweredSinceNs = Math.min(unansweredSinceNs, nowNs);
+        if (bytes[0] == Datagram.LOCATE) {
+            question = Arrays.copyOf(bytes, length);
+        }
+        if (!isInUse(nowNs)) {
+            return false;
+        }
+        if (!tunnelTo(to, nowNs).send(Arrays.copyOf(bytes, length))) {
+            counters.dropped("tunnel_full").increment();
+        }
+        return true;
+    }
+
+    /** A question for a door that is to go by UDP now, to find out whether that works again. */
+    @Nullable
+    Arrival udpTrial(long nowNs) {
+        if (question == null || !isInUse(nowNs) || nowNs < tryUdpAtNs) {
+            return null;
+        }
+        tryUdpAtNs = nowNs + TRY_UDP_EVERY_NS;
+        return new Arrival(new ArrayList<>(doors.keySet()).get(turn++ % doors.size()), question);
+    }
+
+    /** Tunnels stay open until they fall silent, since a server sends through one until it learns the new address. */
+    void onUdpAnswered() {
+        unansweredSinceNs = Long.MAX_VALUE;
+    }
+
+    @Nullable
+    Arrival receive(long nowNs) {
+        Arrival arrival = arrivals.poll();
+        Route route = arrival == null ? null : routes.get(arrival.peer());
+        if (route != null) {
+            route.heardNs = nowNs;
+        }
+        return arrival;
+    }
+
+    void closeSilent(long nowNs) {
+        for (Iterator<Route> each = routes.values().iterator(); each.hasNext(); ) {
+            Route route = each.next();
+            if (routes.size() > MAX_TUNNELS || nowNs - route.heardNs > UNANSWERED_NS) {
+                route.tunnel.close();
+                each.remove();
+            }
+        }
+        counters.get("tunnels").set(routes.size());
+        counters.dropped("tunnel_overflow").set(overflowed.get());
+    }
+
+    void close() {
+        routes.values().forEach(route -> route.tunnel.closeWhenSent());
+    }
+
+    private boolean isInUse(long nowNs) {
+        return !gateways.isEmpty() && nowNs - UDP_UNANSWERED_NS > unansweredSinceNs;
+    }
+
+    private Tunnel tunnelTo(Address to, long nowNs) {
+        Route route = routes.get(to);
+        if (route == null || (route.tunnel.isClosed() && nowNs - route.openedNs > REOPEN_AFTER_NS)) {
+            String door = doors.get(to);
+            String gateway = door != null ? door : gateways.get(turn++ % gateways.size());
+            String target =
+                    door != null ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
+            route = new Route(new Tunnel(gateway, "/v1/tunnel/" + target, bytes -> onArrival(to, bytes)), nowNs);
+            routes.put(to, route);
+        }
+        return route.tunnel;
+    }
+
+    private void onArrival(Address from, byte[] datagram) {
+        // When the machine is behind, the oldest datagram is the one to lose.
+        while (!arrivals.offer(new Arrival(from, datagram))) {
+            arrivals.poll();
+            overflowed.incrementAndGet();
+        }
+        wake.run();
+    }
+}

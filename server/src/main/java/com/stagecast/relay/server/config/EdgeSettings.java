@@ -1,0 +1,41 @@
+package com.stagecast.relay.server.config;
+
+import com.stagecast.relay.protocol.env.Address;
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What a voice node's edges allow beyond WHIP, WHEP and WebSockets.
+ *
+ * @param rtpFrom the networks, as {@code IP/BITS}, that may send plain RTP; with none, the RTP port stays closed
+ * @param demoBackend whether it stands in for an application's backend, for the room page
+ */
+public record EdgeSettings(List<String> rtpFrom, boolean demoBackend) {
+    public static final EdgeSettings DEFAULT = new EdgeSettings(List.of(), false);
+
+    static EdgeSettings read(Table in) {
+        for (String network : in.texts("rtp_from")) {
+            try {
+                rule(network);
+            } catch (IllegalArgumentException e) {
+                throw in.bad("rtp_from must list networks such as \"10.1.0.0/24\", not \"" + network + "\"");
+            }
+        }
+        return new EdgeSettings(in.texts("rtp_from"), in.flag("demo_backend"));
+    }
+
+    public Predicate<Address> mayRtpComeFrom() {
+        List<IpSubnetFilterRule> rules =
+                rtpFrom.stream().map(EdgeSettings::rule).toList();
+        return from -> rules.stream().anyMatch(rule -> rule.matches(from.toSocketAddress()));
+    }
+
+    private static IpSubnetFilterRule rule(String network) {
+        int slash = network.indexOf('/');
+        InetAddress ip = InetAddress.ofLiteral(network.substring(0, Math.max(0, slash)));
+        return new IpSubnetFilterRule(ip, Integer.parseInt(network.substring(slash + 1)), IpFilterRuleType.ACCEPT);
+    }
+}

@@ -1,0 +1,54 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.edge.Edge;
+import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.ingest.Ports;
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.Port;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.EdgeSettings;
+import com.stagecast.relay.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+
+/** Puts the edges on a voice server's thread. */
+final class Edges {
+    private Edges() {}
+
+    static Edge start(ClusterFile cluster, MachineLoop loop, NodeContext context, VoiceServer voice)
+            throws IOException {
+        NodeConfig config = cluster.node(context.self().name());
+        Address bound = config.bindOf(Role.VOICE);
+        EdgeSettings settings = config.edge();
+        Map<String, String> urls = cluster.nodes(Role.VOICE).stream()
+                .collect(Collectors.toMap(NodeConfig::name, node -> node.url(NodeConfig.Service.EDGE)));
+        EdgeConfig edge = new EdgeConfig(bound, urls, settings.rtpFrom().isEmpty() ? null : settings.mayRtpComeFrom());
+        Ports ports = number -> {
+            Port port = loop.open(bound.withPort(number));
+            return new Ports.Opened(port, port::start, port::close);
+        };
+        try {
+            return loop.ask(() -> build(context, voice, edge, ports)).join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UncheckedIOException portTaken) {
+                throw portTaken.getCause();
+            }
+            throw e;
+        }
+    }
+
+    private static Edge build(NodeContext context, VoiceServer voice, EdgeConfig config, Ports ports) {
+        try {
+            return new Edge(context, voice, config, ports);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

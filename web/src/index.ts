@@ -1,0 +1,5 @@
+export type { ConnectionState, Options, Transport } from "./keeper.js";
+export type { Status } from "./line.js";
+export { Listener, type ListenerOptions } from "./listener.js";
+export { RelayError } from "./relay-error.js";
+export { Speaker } from "./speaker.js";

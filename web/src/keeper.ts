@@ -1,0 +1,142 @@
+import type { Status } from "./line.js";
+import { Link } from "./link.js";
+import { RelayError } from "./relay-error.js";
+
+export type ConnectionState = "connecting" | "connected" | "reconnecting" | "ended";
+export type Transport = "webrtc" | "websocket";
+
+export interface Options {
+  /** The base URL of any voice node, or of a load balancer. Several are tried in turn. */
+  url: string | string[];
+  /** A function is called for each connection, so it can renew the token during a show. */
+  token: string | (() => string | Promise<string>);
+  /** By default WebRTC, and WebSocket where UDP is blocked. */
+  transport?: Transport;
+  onState?(state: ConnectionState, cause?: RelayError): void;
+  /** Called about once a second. */
+  onStatus?(status: Status): void;
+}
+
+/** A dead server's listeners come back spread over this long, while its standbys carry them. */
+const SPREAD_MS = 3000;
+const FIRST_RETRY_MS = 100;
+const LONGEST_RETRY_MS = 5000;
+
+/** Keeps a client connected. It makes a new link before it breaks an old one that still plays. */
+export abstract class Keeper {
+  #state: ConnectionState = "connecting";
+  #transport: Transport;
+  #webRtcHasWorked = false;
+  #current: Link | undefined;
+  #next: Link | undefined;
+
+  protected constructor(private readonly options: Options) {
+    const urls = [options.url].flat();
+    if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
+      throw new TypeError(`url must be one or more http(s) URLs, not "${options.url}"`);
+    }
+    this.#transport = options.transport ?? "webrtc";
+    queueMicrotask(() => void this.#run());
+  }
+
+  get state(): ConnectionState {
+    return this.#state;
+  }
+
+  get transport(): Transport {
+    return this.#transport;
+  }
+
+  get status(): Status | undefined {
+    return this.#current?.status;
+  }
+
+  close(): void {
+    this.#end();
+  }
+
+  protected get link(): Link | undefined {
+    return this.#current;
+  }
+
+  /** Resolves when audio can flow. `base` ends in `/v1/`. */
+  protected abstract dial(link: Link, transport: Transport, base: URL, token: string): Promise<void>;
+
+  /** Called with each link that becomes the current one, and with none at the end. */
+  protected onLink(_link: Link | undefined): void {}
+
+  async #run(): Promise<void> {
+    const urls = [this.options.url].flat();
+    let turn = 0;
+    let failures = 0;
+    let elsewhere: string | undefined;
+    while (!this.#isEnded()) {
+      const link = new Link((from) => this.#report(from));
+      const refusal = await this.#attempt(link, elsewhere ?? urls[turn++ % urls.length] ?? "");
+      if (refusal) link.close();
+      else this.#adopt(link);
+      const trouble = refusal ?? (await link.trouble);
+      // A room that was made a moment ago may not have reached this server yet.
+      const missing = trouble.reason === "no_such_room" && failures >= 3;
+      if (trouble.isFinal || missing || this.#isEnded()) return this.#end(trouble);
+
+      failures = refusal ? failures + 1 : 0;
+      elsewhere = elsewhere ? undefined : trouble.elsewhere;
+      // An old link that still plays gets one quiet attempt at each URL.
+      const covered = this.#current?.stillPlays === true && failures <= urls.length;
+      if (!covered) this.#setState(this.#current ? "reconnecting" : "connecting", trouble);
+      if (trouble.reason === "udp_blocked" && !this.options.transport && !this.#webRtcHasWorked) {
+        this.#transport = "websocket";
+      } else if (!elsewhere) {
+        const spreadMs = covered && !refusal ? SPREAD_MS : Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
+        await new Promise((resolve) => setTimeout(resolve, trouble.retryMs + Math.random() * spreadMs));
+      }
+    }
+  }
+
+  /** Returns why the link did not come up, if it did not. */
+  async #attempt(link: Link, url: string): Promise<RelayError | undefined> {
+    this.#next = link;
+    const connect = async () => {
+      const token = typeof this.options.token === "string" ? this.options.token : await this.options.token();
+      await this.dial(link, this.#transport, new URL(`${url.replace(/\/$/, "")}/v1/`), token);
+      return undefined;
+    };
+    const failed = (error: unknown) => (error instanceof RelayError ? error : new RelayError("unreachable"));
+    return Promise.race([link.trouble, connect().catch(failed)]);
+  }
+
+  #adopt(link: Link): void {
+    if (this.#isEnded()) return;
+    this.#current?.close();
+    this.#current = link;
+    this.#webRtcHasWorked ||= this.#transport === "webrtc";
+    this.onLink(link);
+    this.#setState("connected");
+    this.#report(link);
+  }
+
+  #report(link: Link): void {
+    if (link === this.#current && link.status) this.options.onStatus?.(link.status);
+  }
+
+  #isEnded(): boolean {
+    return this.#state === "ended";
+  }
+
+  #end(cause?: RelayError): void {
+    if (this.#isEnded()) return;
+    this.#next?.close();
+    this.#current?.close();
+    this.#current = undefined;
+    this.onLink(undefined);
+    this.#setState("ended", cause);
+  }
+
+  #setState(state: ConnectionState, cause?: RelayError): void {
+    if (state !== this.#state || cause) {
+      this.#state = state;
+      this.options.onState?.(state, cause);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+import { RelayError } from "./relay-error.js";
+import { ServerClock } from "./server-clock.js";
+
+/** The server speaks every second. */
+const SILENT_MS = 2500;
+
+/** What the server says about a session. */
+export interface Status {
+  server: string;
+  room: string;
+  participant: string;
+  /** Who holds the floor, or empty. */
+  speaker: string;
+  /** How old the room's last frame was when it left the server. */
+  ageMs: number;
+  /** Whether another server would carry on unasked if this one died. */
+  standby: boolean;
+  /** Whether the server is being drained. */
+  move: boolean;
+  /** Whether this speaker's audio reaches the room. */
+  onAir: boolean;
+}
+
+type Message =
+  | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number })
+  | { type: "end"; reason: string; retryMs: number; elsewhere: string | null };
+
+export interface LineEvents {
+  onStatus(status: Status): void;
+  onAudio?(message: ArrayBuffer): void;
+  onEnded(error: RelayError): void;
+}
+
+/** A WebSocket to one server. It brings the session's status and the server's clock, and may carry the audio too. */
+export class Line {
+  readonly clock = new ServerClock();
+  readonly #socket: WebSocket;
+  readonly #events: LineEvents;
+  #watchdog: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(url: URL, credential: string, events: LineEvents) {
+    this.#events = events;
+    this.#socket = new WebSocket(url.href.replace(/^http/, "ws"));
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.onopen = () => {
+      this.#socket.send(credential);
+      this.#ask();
+    };
+    this.#socket.onmessage = ({ data }) => this.#onMessage(data);
+    this.#socket.onclose = () => this.#end(new RelayError("connection_lost"));
+    // The first answer also waits for TLS and for the join to be committed.
+    this.#watch(2 * SILENT_MS);
+  }
+
+  /** Drops the message if earlier ones are still waiting: it would arrive too late. */
+  send(message: Uint8Array<ArrayBuffer>): void {
+    if (this.#socket.readyState === WebSocket.OPEN && this.#socket.bufferedAmount < 4096) this.#socket.send(message);
+  }
+
+  close(): void {
+    clearTimeout(this.#watchdog);
+    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+    this.#socket.close();
+  }
+
+  #onMessage(data: string | ArrayBuffer): void {
+    if (typeof data !== "string") {
+      this.#events.onAudio?.(data);
+      return;
+    }
+    const message: Message = JSON.parse(data);
+    if (message.type === "end") {
+      this.#end(new RelayError(message.reason, message.retryMs, message.elsewhere ?? undefined));
+    } else if (message.type === "status") {
+      this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
+      // Asking in reply, rather than on a timer, goes on working in a background tab.
+      this.#ask();
+      this.#watch(SILENT_MS);
+      this.#events.onStatus(message);
+    }
+  }
+
+  #ask(): void {
+    this.#socket.send(String(performance.now()));
+  }
+
+  #watch(patienceMs: number): void {
+    clearTimeout(this.#watchdog);
+    this.#watchdog = setTimeout(() => this.#end(new RelayError("connection_lost")), patienceMs);
+  }
+
+  #end(error: RelayError): void {
+    this.close();
+    this.#events.onEnded(error);
+  }
+}

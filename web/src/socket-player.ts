@@ -1,0 +1,83 @@
+import { type Frame, MAX_AGE_MS } from "./gate.js";
+import { RelayError } from "./relay-error.js";
+
+const SAMPLE_RATE = 48_000;
+const CHANNELS = 2;
+
+/** What a late frame can be late by and still join its predecessor. */
+const CUSHION_S = 0.06;
+
+/** Beyond this much queued audio, frames are skipped to get back to live. */
+const MAX_QUEUED_S = 0.2;
+
+/** Decodes and plays the frames of a WebSocket, which has no jitter buffer of its own. */
+export class SocketPlayer {
+  readonly #context: AudioContext;
+  readonly #output: MediaStreamAudioDestinationNode;
+  #decoder: AudioDecoder;
+  #decoding: (() => number)[] = [];
+  #endS = 0;
+  #latencyMs: number | undefined;
+
+  constructor() {
+    if (typeof AudioDecoder === "undefined") throw new RelayError("unsupported_browser");
+    this.#context = new AudioContext({ sampleRate: SAMPLE_RATE });
+    this.#output = this.#context.createMediaStreamDestination();
+    this.#decoder = this.#newDecoder();
+  }
+
+  get stream(): MediaStream {
+    return this.#output.stream;
+  }
+
+  /** `ageMs` is asked again once the frame is decoded. */
+  play(frame: Frame, ageMs: () => number): void {
+    // A packet that is not Opus closes the decoder.
+    if (this.#decoder.state === "closed") this.#decoder = this.#newDecoder();
+    this.#decoding.push(ageMs);
+    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
+  }
+
+  /** The latency of the last frame since this was last called. */
+  takeLatencyMs(): number | undefined {
+    const latencyMs = this.#latencyMs;
+    this.#latencyMs = undefined;
+    return latencyMs;
+  }
+
+  close(): void {
+    if (this.#decoder.state !== "closed") this.#decoder.close();
+    void this.#context.close();
+  }
+
+  #newDecoder(): AudioDecoder {
+    this.#decoding = [];
+    const decoder = new AudioDecoder({
+      output: (audio) => {
+        this.#schedule(audio, this.#decoding.shift()?.() ?? Infinity);
+        audio.close();
+      },
+      error: () => {},
+    });
+    decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: CHANNELS });
+    return decoder;
+  }
+
+  #schedule(audio: AudioData, ageMs: number): void {
+    const nowS = this.#context.currentTime;
+    const cushionS = Math.min(CUSHION_S, (MAX_AGE_MS - ageMs) / 2000);
+    const startS = this.#endS > nowS ? this.#endS : Math.round((nowS + cushionS) * SAMPLE_RATE) / SAMPLE_RATE;
+    const latencyMs = ageMs + 1000 * (startS - nowS);
+    if (!(latencyMs < MAX_AGE_MS) || startS - nowS > MAX_QUEUED_S || this.#context.state !== "running") return;
+
+    const buffer = this.#context.createBuffer(audio.numberOfChannels, audio.numberOfFrames, audio.sampleRate);
+    for (let planeIndex = 0; planeIndex < audio.numberOfChannels; planeIndex++) {
+      audio.copyTo(buffer.getChannelData(planeIndex), { planeIndex, format: "f32-planar" });
+    }
+    const source = new AudioBufferSourceNode(this.#context, { buffer });
+    source.connect(this.#output);
+    source.start(startS);
+    this.#endS = startS + buffer.duration;
+    this.#latencyMs = latencyMs;
+  }
+}

@@ -1,0 +1,35 @@
+import { Keeper, type Options, type Transport } from "./keeper.js";
+import type { Link } from "./link.js";
+import { encodeMicrophone } from "./socket-microphone.js";
+import { negotiate, peerConnection } from "./webrtc.js";
+
+/**
+ * Sends a microphone to the room that a speaker's token names. It is heard whenever the application's backend has
+ * granted its participant the floor, which `status.onAir` shows. Closing it leaves the microphone open.
+ */
+export class Speaker extends Keeper {
+  readonly #track: MediaStreamTrack;
+
+  constructor(microphone: MediaStream, options: Options) {
+    const [track] = microphone.getAudioTracks();
+    if (!track) throw new TypeError("the stream has no audio track");
+    super(options);
+    this.#track = track;
+  }
+
+  protected override async dial(link: Link, transport: Transport, base: URL, token: string): Promise<void> {
+    if (transport === "webrtc") {
+      const peer = peerConnection(link);
+      peer.addTransceiver(this.#track, { direction: "sendonly" });
+      return negotiate(link, peer, new URL("whip", base), token);
+    }
+    const { line, ready } = link.openLine(new URL("speak", base), token);
+    await ready;
+    await encodeMicrophone(link, this.#track, (packet, captureMs) => {
+      const message = new Uint8Array(8 + packet.byteLength);
+      new DataView(message.buffer).setBigUint64(0, BigInt(Math.floor(1000 * line.clock.toServerMs(captureMs))));
+      packet.copyTo(message.subarray(8));
+      line.send(message);
+    });
+  }
+}

@@ -1,0 +1,72 @@
+import type { Link } from "./link.js";
+import { RelayError } from "./relay-error.js";
+
+/** ICE and DTLS take four round trips, and the server may wait 400 ms for its standby. */
+const CONNECT_MS = 3000;
+const HTTP_MS = 6000;
+
+/** Makes a peer connection, which the caller gives its one audio transceiver before it calls `negotiate`. */
+export function peerConnection(link: Link): RTCPeerConnection {
+  if (typeof RTCPeerConnection === "undefined") throw new RelayError("udp_blocked");
+  const peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  link.onClose(() => peer.close());
+  return peer;
+}
+
+/** Posts an offer to a WHIP or WHEP endpoint, waits until media can flow, and follows the session's status. */
+export async function negotiate(link: Link, peer: RTCPeerConnection, endpoint: URL, token: string): Promise<void> {
+  await peer.setLocalDescription();
+  const response = await fetch(endpoint, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/sdp" },
+    body: peer.localDescription?.sdp,
+    signal: AbortSignal.timeout(HTTP_MS),
+  });
+  const body = await response.text();
+  if (response.status !== 201) throw refusal(response, body);
+
+  const session = new URL(response.headers.get("Location") ?? "", response.url);
+  // If the server has died, its standby finds out that we left when we stop answering.
+  link.onClose(() => void fetch(session, { method: "DELETE", keepalive: true }).catch(() => {}));
+  const { ready } = link.openLine(new URL("../follow", session), session.pathname.split("/").at(-1) ?? "");
+  await peer.setRemoteDescription({ type: "answer", sdp: body });
+  await Promise.all([ready, connected(link, peer)]);
+}
+
+/** The mean time that audio has lately spent in the network and the jitter buffer. */
+export function delayMeter(peer: RTCPeerConnection): () => Promise<number | undefined> {
+  let last = { jitterBufferDelay: 0, jitterBufferEmittedCount: 0 };
+  return async () => {
+    const reports = [...(await peer.getStats()).values()];
+    const audio = reports.find((report) => report.type === "inbound-rtp");
+    const path = reports.find((report) => report.type === "candidate-pair" && report.nominated);
+    if (!audio || audio.jitterBufferEmittedCount === last.jitterBufferEmittedCount) return undefined;
+    const bufferedS =
+      (audio.jitterBufferDelay - last.jitterBufferDelay) /
+      (audio.jitterBufferEmittedCount - last.jitterBufferEmittedCount);
+    last = audio;
+    return 1000 * (bufferedS + (path?.currentRoundTripTime ?? 0) / 2);
+  };
+}
+
+function connected(link: Link, peer: RTCPeerConnection): Promise<void> {
+  const timer = setTimeout(() => link.fail(new RelayError("udp_blocked")), CONNECT_MS);
+  link.onClose(() => clearTimeout(timer));
+  return new Promise((resolve) => {
+    let wasConnected = false;
+    peer.onconnectionstatechange = () => {
+      if (peer.connectionState === "connected") {
+        wasConnected = true;
+        clearTimeout(timer);
+        resolve();
+      } else if (peer.connectionState === "disconnected" || peer.connectionState === "failed") {
+        link.fail(new RelayError(wasConnected ? "connection_lost" : "udp_blocked"));
+      }
+    };
+  });
+}
+
+function refusal(response: Response, body: string): RelayError {
+  const reason = /^([a-z_]+): /.exec(body)?.[1] ?? (response.status < 500 ? "bad_request" : "unavailable");
+  return new RelayError(reason, 1000 * Number(response.headers.get("Retry-After")));
+}

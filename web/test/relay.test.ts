@@ -1,0 +1,191 @@
+import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { after, before, type TestContext, test } from "node:test";
+import type { Page } from "playwright-core";
+import { launch, NO_UDP } from "./support/browser.js";
+import { type Cluster, eventually, sleep } from "./support/cluster.js";
+import { Studio } from "./support/studio.js";
+
+const PROMISED_GAP_MS = 500;
+
+let studio: Studio;
+let cluster: Cluster;
+
+before(async () => {
+  studio = await Studio.open();
+  cluster = studio.cluster;
+});
+
+after(() => studio.close());
+
+async function access(room: string, node: string, participant = "fan", role = "listener") {
+  return { url: await cluster.url(node), token: await cluster.token(room, participant, role) };
+}
+
+async function stockPlayer(t: TestContext, room: string, node: string): Promise<[Page, string]> {
+  const page = await studio.page(t);
+  return [page, await page.evaluate(({ url, token }) => probe.playStock(url, token), await access(room, node))];
+}
+
+async function frameCounter(t: TestContext, room: string, node: string): Promise<Page> {
+  const page = await studio.page(t);
+  await page.evaluate(({ url, token }) => probe.countFrames(url, token), await access(room, node));
+  await moreFrames(page, 100);
+  return page;
+}
+
+async function moreFrames(page: Page, count: number) {
+  const from = await page.evaluate(() => probe.frames.length);
+  await eventually("frames", () => page.evaluate((least) => probe.frames.length >= least, from + count));
+  return page.evaluate(() => probe.frames);
+}
+
+test("ffmpeg's speech crosses two cells into a stock player, through a hand-off", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  await studio.cast(t, room, "ben", "cell-1-2");
+  const [page, session] = await stockPlayer(t, room, "cell-2-1");
+  await studio.hears(page, "ana");
+
+  await cluster.run("floor", "grant", room, "ben");
+  await studio.hears(page, "ben");
+  assert.equal((await page.evaluate(() => probe.stockStats())).lost, 0, "the RTP sequence has no hole");
+
+  assert.equal((await fetch(session, { method: "DELETE" })).status, 200);
+  assert.equal((await fetch(session, { method: "DELETE" })).status, 404);
+});
+
+test("a stock player plays on from the standby when its server is killed", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const [page] = await stockPlayer(t, room, "cell-2-3");
+  await studio.hears(page, "ana");
+  await sleep(Number(process.env.KILL_AFTER_MS ?? 0));
+
+  const before = await page.evaluate(() => probe.stockStats());
+  await studio.kill(t, "cell-2-3");
+  await sleep(10_000); // long enough for the browser to give up on the dead address
+  const concealedMs = (await page.evaluate(() => probe.stockStats())).concealedMs - before.concealedMs;
+
+  t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed`);
+  assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
+  await studio.hears(page, "ana");
+  assert.deepEqual(await page.evaluate(() => probe.states), ["connecting", "connected"]);
+});
+
+test("a stock player is sent on to a cell that carries its room", async (t) => {
+  const room = await studio.room("--cells=cell-2");
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const [page] = await stockPlayer(t, room, "cell-1-1");
+  await studio.hears(page, "ana");
+});
+
+test("the client gets a new standby after a failover, and ends with its room", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const page = await studio.page(t);
+  const { url, token } = await access(room, "cell-2-3");
+  await page.evaluate((options) => probe.listen(options), { url: [url, await cluster.url("cell-2-1")], token });
+  const protectedOn = (server: string) =>
+    page.evaluate((name) => probe.listener?.status?.server === name && probe.listener.status.standby, server);
+  await eventually("a standby", () => protectedOn("cell-2-3"));
+
+  await studio.kill(t, "cell-2-3");
+  await eventually("another server and standby", () => protectedOn("cell-2-1"));
+  await studio.hears(page, "ana");
+
+  await cluster.run("room", "end", room);
+  await eventually("the end", () => page.evaluate(() => probe.listener?.state === "ended"));
+  assert.deepEqual(await page.evaluate(() => probe.states), ["connected", "ended: room_ended"]);
+});
+
+test("without UDP the client listens and speaks over WebSocket, and outlives its server", async (t) => {
+  const browser = await launch(studio.ben.file, NO_UDP);
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const page = await studio.page(t, browser);
+  t.after(() => browser.close());
+  const { url, token } = await access(room, "cell-2-3");
+  await page.evaluate((options) => probe.listen(options), { url: [url, await cluster.url("cell-2-1")], token });
+  await page.evaluate((options) => probe.speak(options), await access(room, "cell-1-2", "ben", "speaker"));
+  await studio.hears(page, "ana");
+
+  await cluster.run("floor", "grant", room, "ben");
+  await studio.hears(page, "ben");
+  const transports = await page.evaluate(() => [probe.listener?.transport, probe.speaker?.transport]);
+  assert.deepEqual(transports, ["websocket", "websocket"]);
+
+  await studio.kill(t, (await page.evaluate(() => probe.listener?.status?.server)) ?? "");
+  await studio.hears(page, "ben");
+});
+
+test("a second WHIP encoder takes over when the first dies", async (t) => {
+  const room = await studio.room();
+  const first = await studio.cast(t, room, "ana", "cell-1-1");
+  const page = await frameCounter(t, room, "cell-2-1");
+  await studio.cast(t, room, "ana", "cell-1-2");
+  await eventually("the second encoder", () => cluster.metric("cell-1-2", /ingest_speakers/));
+  const waited = await moreFrames(page, 150);
+  assert.equal((waited.at(-1)?.sequence ?? 0) - (waited[0]?.sequence ?? 0), waited.length - 1, "the first stays on");
+
+  first.kill("SIGKILL");
+  const frames = (await moreFrames(page, 50)).slice(waited.length - 1);
+  const gapMs = Math.max(...frames.slice(1).map((frame, i) => frame.atMs - (frames[i]?.atMs ?? 0)));
+  t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
+  assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+});
+
+test("the same RTP sent to two nodes loses no frame when one dies", async (t) => {
+  const room = await studio.room();
+  const headers = { Authorization: `Bearer ${await cluster.token(room, "ana", "speaker")}` };
+  const register = async (node: string) => fetch(`${await cluster.url(node)}/v1/rtp/7`, { method: "PUT", headers });
+  const twins = ["cell-1-3", "cell-2-3"];
+  assert.equal((await register("cell-1-3")).status, 403, "RTP is off by default");
+
+  await cluster.allowRtpFromLoopback();
+  await Promise.all(twins.map((node) => cluster.signal(node, "SIGKILL")));
+  await cluster.run("up");
+  for (const node of twins) assert.equal((await register(node)).status, 201);
+
+  const ports = await Promise.all(twins.map((node) => cluster.port(node)));
+  const splitter = createSocket("udp4", (packet) => ports.map((port) => splitter.send(packet, port + 6, "127.0.0.1")));
+  await new Promise<void>((resolve) => splitter.bind(0, "127.0.0.1", resolve));
+  const ffmpeg = studio.ana.sendByRtp(7, splitter.address().port);
+  t.after(() => ffmpeg.kill("SIGKILL") && splitter.close());
+  const page = await frameCounter(t, room, "cell-2-1");
+
+  await studio.kill(t, "cell-1-3");
+  const sequences = (await moreFrames(page, 100)).map((frame) => frame.sequence);
+  assert.deepEqual(
+    sequences,
+    sequences.map((_, i) => (sequences[0] ?? 0) + i),
+  );
+});
+
+test("the room page works by keyboard on a phone, and shows names as text", async (t) => {
+  const name = "<b>Zoë</b> & 解説";
+  const open = async () => {
+    const page = await studio.browser.newPage({ viewport: { width: 360, height: 740 } });
+    t.after(() => page.close());
+    await page.goto(cluster.pageUrl, { waitUntil: "networkidle" });
+    return page;
+  };
+  const [fan, caster] = [await open(), await open()];
+
+  await fan.keyboard.press("Tab");
+  await fan.keyboard.press("Enter");
+  await fan.getByText("Nobody").waitFor();
+  await caster.getByLabel("Your name").fill(name);
+  await caster.keyboard.press("Shift+Tab");
+  await caster.keyboard.press("Space");
+
+  await caster.getByText("You are on air").waitFor();
+  await fan.getByText(name).waitFor();
+  await fan.getByText(/^\d+ ms$/).waitFor();
+  await eventually("a level", async () => Number(await fan.getByRole("meter").getAttribute("aria-valuenow")) > 40);
+  assert.equal(await fan.evaluate(() => document.documentElement.scrollWidth), 360);
+
+  await fan.getByRole("button", { name: "Take the floor" }).press("Enter");
+  await fan.getByText("You are on air").waitFor();
+  await caster.getByRole("button", { name: "Take the floor" }).waitFor();
+});

@@ -1,0 +1,81 @@
+import { execFile } from "node:child_process";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+export const WEB = fileURLToPath(new URL("../../..", import.meta.url));
+
+/** Two cells of three voice servers, as real processes, driven through `./stagecast` alone. */
+export class Cluster {
+  pageUrl = "";
+
+  private constructor(readonly dir: string) {}
+
+  static async start(): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-browser-")));
+    const printed = await cluster.run("up", "--voice-servers=3", ...cluster.#portOption());
+    cluster.pageUrl = /room page +(\S+)/.exec(printed)?.[1] ?? "";
+    return cluster;
+  }
+
+  async run(...args: string[]): Promise<string> {
+    const env = { ...process.env, STAGECAST_DIR: this.dir };
+    return (await promisify(execFile)(join(WEB, "../stagecast"), args, { env })).stdout.trim();
+  }
+
+  token(room: string, participant: string, role = "listener"): Promise<string> {
+    return this.run("token", "--room", room, "--sub", participant, "--role", role);
+  }
+
+  /** A node's first port. */
+  async port(node: string): Promise<number> {
+    const table = new RegExp(`name = .${node}.[^]*?address = .127.0.0.1:(\\d+)`);
+    return Number(table.exec(await readFile(join(this.dir, "cluster.toml"), "utf8"))?.[1]);
+  }
+
+  async url(node: string): Promise<string> {
+    return `http://127.0.0.1:${await this.port(node)}`;
+  }
+
+  async signal(node: string, signal: NodeJS.Signals): Promise<void> {
+    process.kill(Number(await readFile(join(this.dir, "run", `${node}.pid`), "utf8")), signal);
+  }
+
+  /** The sum of a node's metrics whose name and labels match. */
+  async metric(node: string, pattern: RegExp): Promise<number> {
+    const page = await (await fetch(`http://127.0.0.1:${(await this.port(node)) + 1}/metrics`)).text();
+    const lines = page.split("\n").filter((line) => !line.startsWith("#") && pattern.test(line));
+    return lines.reduce((sum, line) => sum + Number(line.split(" ").at(-1)), 0);
+  }
+
+  /** Holds for each node from its next start. */
+  async allowRtpFromLoopback(): Promise<void> {
+    const file = join(this.dir, "cluster.toml");
+    const text = await readFile(file, "utf8");
+    await writeFile(file, text.replaceAll("demo_backend", 'rtp_from = ["127.0.0.0/8"]\ndemo_backend'));
+  }
+
+  async stop(): Promise<void> {
+    await this.run("down");
+    await rm(this.dir, { recursive: true });
+  }
+
+  #portOption(): string[] {
+    return process.env.STAGECAST_TEST_PORT ? [`--port=${process.env.STAGECAST_TEST_PORT}`] : [];
+  }
+}
+
+/** Polls until the probe returns something true, and returns that. */
+export async function eventually<T>(what: string, probe: () => Promise<T>, limitMs = 20_000): Promise<NonNullable<T>> {
+  for (const endMs = Date.now() + limitMs; Date.now() < endMs; await sleep(100)) {
+    const result = await probe();
+    if (result) return result;
+  }
+  throw new Error(`waited ${limitMs} ms in vain for ${what}`);
+}
+
+export function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}

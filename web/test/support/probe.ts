@@ -1,0 +1,92 @@
+/** Runs in the browser, on a page of another origin than the relay's, and is called by the tests. */
+import { Listener, type Options, Speaker } from "../../src/index.js";
+
+const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
+  power = 0;
+  samples = 0;
+  constructor({ processorOptions }) { super(); this.window = processorOptions.windowSamples; }
+  process([[channel = new Float32Array(128)]]) {
+    for (const sample of channel) this.power += sample * sample;
+    if ((this.samples += channel.length) >= this.window) {
+      this.port.postMessage(Math.sqrt(this.power));
+      this.power = this.samples = 0;
+    }
+    return true;
+  }
+});`;
+
+export class Probe {
+  listener: Listener | undefined;
+  speaker: Speaker | undefined;
+  states: string[] = [];
+  frames: { sequence: number; atMs: number }[] = [];
+  #peer: RTCPeerConnection | undefined;
+  #stream: MediaStream | undefined;
+
+  /** A WHEP player that knows nothing of Stagecast. Returns the URL of its session. */
+  async playStock(url: string, token: string): Promise<string> {
+    const peer = new RTCPeerConnection();
+    this.#peer = peer;
+    this.#stream = new MediaStream([peer.addTransceiver("audio", { direction: "recvonly" }).receiver.track]);
+    document.body.append(Object.assign(new Audio(), { autoplay: true, srcObject: this.#stream }));
+    peer.onconnectionstatechange = () => this.states.push(peer.connectionState);
+    await peer.setLocalDescription();
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/sdp" };
+    const response = await fetch(`${url}/v1/whep`, { method: "POST", headers, body: peer.localDescription?.sdp });
+    await peer.setRemoteDescription({ type: "answer", sdp: await response.text() });
+    return response.headers.get("Location") ?? "";
+  }
+
+  async stockStats(): Promise<{ packets: number; lost: number; concealedMs: number }> {
+    const reports = [...((await this.#peer?.getStats())?.values() ?? [])];
+    const audio = reports.find((report) => report.type === "inbound-rtp") ?? {};
+    return { packets: audio.packetsReceived ?? 0, lost: audio.packetsLost, concealedMs: audio.concealedSamples / 48 };
+  }
+
+  listen(options: Options): void {
+    this.listener = new Listener({
+      ...options,
+      onState: (state, cause) => this.states.push(state === "ended" ? `ended: ${cause?.reason}` : state),
+      onStream: (stream) => {
+        this.#stream = stream;
+      },
+    });
+  }
+
+  async speak(options: Options): Promise<void> {
+    const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+    this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
+  }
+
+  /** Notes every frame that a bare WebSocket brings. */
+  countFrames(url: string, token: string): void {
+    const socket = new WebSocket(`${url.replace("http", "ws")}/v1/listen`);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => [token, "0"].map((text) => socket.send(text));
+    socket.onmessage = ({ data }) => {
+      if (typeof data === "string") socket.send("0");
+      else this.frames.push({ sequence: Number(new DataView(data).getBigUint64(8)), atMs: performance.now() });
+    };
+  }
+
+  /** The loudness of what is being played, window by window. */
+  async record(windows: number, windowSamples: number): Promise<number[]> {
+    const context = new AudioContext({ sampleRate: 48_000 });
+    await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(RECORDER)}`);
+    const recorder = new AudioWorkletNode(context, "recorder", { processorOptions: { windowSamples } });
+    const source = this.#stream && context.createMediaStreamSource(this.#stream);
+    source?.connect(recorder).connect(context.destination);
+    const loudness: number[] = [];
+    await new Promise<void>((resolve) => {
+      recorder.port.onmessage = ({ data }) => loudness.push(data) >= windows && resolve();
+    });
+    await context.close();
+    return loudness.slice(0, windows);
+  }
+}
+
+declare global {
+  var probe: Probe;
+}
+
+globalThis.probe = new Probe();

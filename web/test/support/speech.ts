@@ -1,0 +1,55 @@
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { join } from "node:path";
+
+const FFMPEG = process.env.FFMPEG ?? "ffmpeg";
+
+/** Loudness is compared in windows of 16 ms, which are six blocks of a browser's audio thread. */
+export const WINDOW_SAMPLES = 768;
+
+/** A synthesized sentence, which ffmpeg can send in a loop and a test can recognise. */
+export class Speech {
+  readonly file: string;
+  readonly #envelope: number[] = [];
+
+  constructor(dir: string, name: string, text: string) {
+    this.file = join(dir, `${name}.wav`);
+    const spoken = execFileSync("espeak-ng", ["--stdout", text]);
+    execFileSync(FFMPEG, ["-v", "error", "-i", "-", "-ar", "48000", this.file], { input: spoken });
+    const raw = execFileSync(FFMPEG, ["-v", "error", "-i", this.file, "-f", "f32le", "-"], { maxBuffer: 1 << 24 });
+    const samples = new Float32Array(new Uint8Array(raw).buffer);
+    for (let at = 0; at + WINDOW_SAMPLES <= samples.length; at += WINDOW_SAMPLES) {
+      this.#envelope.push(Math.hypot(...samples.subarray(at, at + WINDOW_SAMPLES)));
+    }
+  }
+
+  /** The best correlation, from -1 to 1, of a recording's loudness with any stretch of this speech. */
+  likeness(heard: number[]): number {
+    const own = this.#envelope;
+    const stretch = (start: number) => heard.map((_, i) => own[(start + i) % own.length] ?? 0);
+    return Math.max(...own.map((_, start) => correlation(heard, stretch(start))));
+  }
+
+  sendByWhip(url: string, token: string): ChildProcess {
+    return this.#send("-f", "whip", "-authorization", token, `${url}/v1/whip`);
+  }
+
+  /** Sends plain RTP with this SSRC to one port. */
+  sendByRtp(ssrc: number, port: number): ChildProcess {
+    return this.#send("-f", "rtp", "-ssrc", String(ssrc), `rtp://127.0.0.1:${port}?rtcpport=${port}`);
+  }
+
+  #send(...output: string[]): ChildProcess {
+    const input = ["-v", "error", "-re", "-stream_loop", "-1", "-i", this.file, "-t", "300"];
+    const encoder = ["-c:a", "libopus", "-ac", "2", "-b:a", "32k"];
+    return spawn(FFMPEG, [...input, ...encoder, ...output], { stdio: ["ignore", "ignore", "inherit"] });
+  }
+}
+
+function correlation(xs: number[], ys: number[]): number {
+  const centred = (values: number[]) => {
+    const mean = values.reduce((sum, value) => sum + value, 0) / values.length;
+    return values.map((value) => value - mean);
+  };
+  const [a, b] = [centred(xs), centred(ys)];
+  return a.reduce((sum, value, i) => sum + value * (b[i] ?? 0), 0) / (Math.hypot(...a) * Math.hypot(...b)) || 0;
+}

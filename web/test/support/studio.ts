@@ -1,0 +1,84 @@
+import assert from "node:assert/strict";
+import type { ChildProcess } from "node:child_process";
+import type { Server } from "node:http";
+import type { TestContext } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { launch, serveProbe } from "./browser.js";
+import { Cluster, eventually } from "./cluster.js";
+import { Speech, WINDOW_SAMPLES } from "./speech.js";
+
+const ANA =
+  "Welcome to the grand final. Five players, one map, and everything to lose. Here they come, out of the gate!";
+const BEN = "Oh! What a shot. No. No way. He clutches it, unbelievably, with a single point of health remaining. Wow.";
+
+/** The same speech scores about 0.95 after Opus, and different speech about 0.5. */
+const SAME_SPEECH = 0.8;
+const RECORDED_WINDOWS = 150;
+
+/** A cluster, a browser and two casters' voices. */
+export class Studio {
+  #rooms = 0;
+
+  private constructor(
+    readonly cluster: Cluster,
+    readonly ana: Speech,
+    readonly ben: Speech,
+    readonly browser: Browser,
+    private readonly probe: { url: string; server: Server },
+  ) {}
+
+  static async open(): Promise<Studio> {
+    const cluster = await Cluster.start();
+    try {
+      const [ana, ben] = [new Speech(cluster.dir, "ana", ANA), new Speech(cluster.dir, "ben", BEN)];
+      return new Studio(cluster, ana, ben, await launch(ben.file), await serveProbe());
+    } catch (error) {
+      await cluster.stop();
+      throw error;
+    }
+  }
+
+  async close(): Promise<void> {
+    this.probe.server.close();
+    await this.browser.close();
+    await this.cluster.stop();
+  }
+
+  /** A new room, whose floor "ana" holds. */
+  async room(...options: string[]): Promise<string> {
+    const room = `room ${++this.#rooms}`;
+    await this.cluster.run("room", "create", room, ...options);
+    await this.cluster.run("floor", "grant", room, "ana");
+    return room;
+  }
+
+  /** Has ffmpeg speak by WHIP through a node until the test ends. */
+  async cast(test: TestContext, room: string, who: "ana" | "ben", node: string): Promise<ChildProcess> {
+    const ffmpeg = this[who].sendByWhip(await this.cluster.url(node), await this.cluster.token(room, who, "speaker"));
+    test.after(() => ffmpeg.kill("SIGKILL"));
+    return ffmpeg;
+  }
+
+  async page(test: TestContext, browser = this.browser): Promise<Page> {
+    const page = await browser.newPage();
+    test.after(() => page.close());
+    await page.goto(this.probe.url);
+    return page;
+  }
+
+  /** Kills a node, which is started again when the test ends. */
+  async kill(test: TestContext, node: string): Promise<void> {
+    test.after(() => this.cluster.run("up"));
+    await this.cluster.signal(node, "SIGKILL");
+  }
+
+  /** Waits until the page plays this caster's speech, and not the other's. */
+  async hears(page: Page, who: "ana" | "ben"): Promise<void> {
+    const heard = await eventually(`${who}'s speech`, async () => {
+      const size = { windows: RECORDED_WINDOWS, samples: WINDOW_SAMPLES };
+      const loudness = await page.evaluate(({ windows, samples }) => probe.record(windows, samples), size);
+      return this[who].likeness(loudness) > SAME_SPEECH ? loudness : undefined;
+    });
+    assert.ok(this[who === "ana" ? "ben" : "ana"].likeness(heard) < SAME_SPEECH, "the voices can be told apart");
+  }
+}
