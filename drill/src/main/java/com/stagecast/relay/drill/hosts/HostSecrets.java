@@ -54,7 +54,11 @@ final class HostSecrets {
     private static NodeConfig config(Node node, Host host) {
         NodeConfig plain = NodeConfig.of(node);
         return new NodeConfig(
-                node, plain.bind(), literal(host).isPresent() ? List.of() : List.of(host.address()), plain.tuning());
+                node,
+                plain.bind(),
+                literal(host).isPresent() ? List.of() : List.of(host.address()),
+                plain.tuning(),
+                plain.edge());
     }
 
     private static Optional<Address> literal(Host host) {
