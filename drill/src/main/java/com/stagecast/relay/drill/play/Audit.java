@@ -65,7 +65,7 @@ final class Audit {
         }
 
         void onSeating(@Nullable Seating now) {
-            seating = now;
+            seating = departedNs == Long.MAX_VALUE ? now : null; // one whose room is ending may still get its seat
             if (now != null && !acknowledged) {
                 acknowledged = true;
                 stage.soon(this::read);

@@ -1,0 +1,105 @@
+package com.stagecast.relay.drill.play;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.drill.judge.Judge;
+import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.judge.Verdict;
+import com.stagecast.relay.drill.report.Reports;
+import com.stagecast.relay.drill.rig.Rig;
+import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole drills in the simulation. */
+class PlayerTest {
+    private static final String SMALL = """
+            name = "<b>small</b>"
+            speaker_link = "near"
+            listener_links = { near = 1 }
+            link.near = { rtt_ms = [4, 20] }
+            scale = { run_s = 12, cells = 2, voice_servers_per_cell = 2, seats_per_server = 30 }
+            pass = { gap_ms = 500, rejoin_s = 5 }
+            [[rooms]]
+            id = "match"
+            listeners = 40
+            """;
+
+    @Test
+    void theSameSeedGivesTheSameReportWithEveryKeyAndNoMarkup(@TempDir Path dir) throws IOException {
+        String toml = SMALL + "speakers = 3\nturn_s = 2\ncontested = 0.5\nstraight_back = 0.5\n"
+                + fault("crash", "voice", "busiest");
+        Report report = play(toml);
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.value(Key.HANDOFF_P99_MS)).isPositive();
+        assertThat(report).isEqualTo(play(toml));
+
+        Reports.writeJson(report, dir.resolve("report.json"));
+        Reports.writeHtml(report, dir.resolve("plot.html"));
+        JsonNode json = new ObjectMapper().readTree(dir.resolve("report.json").toFile());
+        assertThat(Key.values()).allMatch(key -> json.has(key.word()));
+        assertThat(json.get("verdict").asText()).isEqualTo("passed");
+        assertThat(json.get("listeners_with_own_datagrams").asInt()).isEqualTo(40);
+        assertThat(Files.readString(dir.resolve("plot.html")))
+                .contains("&lt;b&gt;small", "crash voice (busiest)")
+                .doesNotContain("<b>", "http");
+    }
+
+    @Test
+    void chargesTheRelayWithAGapWhenNoBrokerTakesTheSpeakersFrames() {
+        Report report = play(SMALL + fault("crash", "broker", "all"));
+        assertThat(report.verdict()).isEqualTo(Verdict.FAILED);
+        assertThat(report.value(Key.GAP_MS)).isGreaterThan(3000);
+        assertThat(report.value(Key.FRAMES_LOST_IN_FAULTS)).isGreaterThan(40 * 150);
+    }
+
+    @Test
+    void doesNotChargeTheRelayWithASpeakerWhoCrashed() {
+        Report report = play(SMALL + fault("crash", "speaker", "carrying:match"));
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.value(Key.FRAMES_LOST_IN_FAULTS)).isZero();
+        assertThat(report.value(Key.DELIVERIES)).isBetween(40 * 50 * 8.0, 40 * 50 * 9.0);
+    }
+
+    @Test
+    void timesARejoinAndTheSendingToTheAddressesLeftBehind() {
+        Report report = play(SMALL + "[[events]]\nat_s = 2\ndo = 'rejoin'\ncell = 2\nrejoin_s = 0.001");
+        assertThat(report.value(Key.REJOIN_S)).isPositive();
+        assertThat(report.value(Key.STALE_SEND_S)).isPositive();
+        assertThat(report.problems()).singleElement().asString().startsWith("rejoin_s of event 1");
+    }
+
+    @Test
+    void replacesRoomsAndListenersThatEnd() {
+        Report report =
+                play(SMALL + "count = 5\nzipf = 1\nstay_s = [1, 4]\nroom_life_s = [2, 5]\nsame_name_race = 0.5");
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.value(Key.DELIVERED)).isEqualTo(1);
+        assertThat(report.value(Key.DELIVERIES)).isGreaterThan(40 * 50 * 10);
+    }
+
+    @Test
+    void voidsARunWithAFaultThatItCannotProduce() {
+        assertThat(play(SMALL + fault("disk_loss", "speaker", "random")).verdict())
+                .isEqualTo(Verdict.VOID);
+    }
+
+    private static String fault(String kind, String role, String pick) {
+        return "[[faults]]\nat_s = 3\nfor_s = 3\ndo = '%s'\nrole = '%s'\npick = '%s'\n".formatted(kind, role, pick);
+    }
+
+    private static Report play(String toml) {
+        Scenario scenario = Scenario.parse(toml);
+        try (Rig rig = new SimRig(scenario.scale(), scenario.seed())) {
+            return Judge.judge(scenario, List.of(Player.play(scenario, rig)), 0);
+        }
+    }
+}
