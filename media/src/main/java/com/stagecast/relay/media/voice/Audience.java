@@ -21,6 +21,7 @@ final class Audience {
     int users;
 
     long usedNs;
+    long fedNs;
     long dueNs;
     boolean ended;
 

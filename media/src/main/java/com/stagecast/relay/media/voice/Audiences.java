@@ -64,13 +64,15 @@ final class Audiences {
         audience.usedNs = env.nowNs();
     }
 
+    /** Frames are proof enough, and come sooner after a subscription than the bridges' word does. */
     boolean isFeedAlive(long room) {
-        return feed.isAlive(room);
+        Audience audience = byRoom.get(room);
+        return (audience != null && env.nowNs() - audience.fedNs < CellFeed.LONGEST_QUIET_NS) || feed.isAlive(room);
     }
 
     /** False if this server carries rooms, and gets none of them. */
     boolean isAnyFeedAlive() {
-        return all.isEmpty() || all.stream().anyMatch(audience -> feed.isAlive(audience.room));
+        return all.isEmpty() || all.stream().anyMatch(audience -> isFeedAlive(audience.room));
     }
 
     /** Has the room looked at by the given time. */
@@ -98,6 +100,7 @@ final class Audiences {
         Audience audience = byRoom.get(room);
         if (audience != null) {
             long nowNs = env.nowNs();
+            audience.fedNs = nowNs;
             audience.merge.offer(frame, nowNs);
             audience.release(nowNs);
             wake(audience, Math.min(audience.merge.dueNs(), audience.broadcast.soonestDueNs(nowNs)));
@@ -116,7 +119,7 @@ final class Audiences {
         audience.ended = mesh.catalog().room(audience.room) == null;
         audience.release(nowNs);
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
-        boolean alive = audience.ended || feed.isAlive(audience.room);
+        boolean alive = audience.ended || isFeedAlive(audience.room);
         audience.dueNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
     }
 }

@@ -29,7 +29,7 @@ final class Broadcast {
 
     private static final long LULL_BEACON_NS = 200 * Timing.MS;
     private static final long FEED_CHECK_NS = 4 * Timing.MS;
-    private static final int REPEATED_FRAMES = 4;
+    private static final int REPEATED_FRAMES = 6;
 
     final Backlog backlog = new Backlog();
     final byte[] roomKey;
@@ -135,7 +135,8 @@ final class Broadcast {
         backlog.expire(nowNs);
         long end = backlog.end();
         if (wave.kind == Wave.Kind.STANDING_BY) {
-            send(wave.seats, 0, Math.max(backlog.start(), end - 1), end);
+            long newest = Math.max(backlog.start(), end - 1);
+            send(wave.seats, 0, backlog.before(newest), newest, end);
             return;
         }
         long promiseNs = promiseNs(nowNs);
@@ -143,7 +144,7 @@ final class Broadcast {
         long from = Math.max(wave.next, backlog.start());
         long to = Math.min(end, from + bundling.mostFrames());
         long first = wave.kind == Wave.Kind.REPEATING && !isLull(nowNs) ? firstRepeated(from, to) : from;
-        wave.next = send(wave.seats, promiseNs, first, to);
+        wave.next = send(wave.seats, promiseNs, backlog.before(first), first, to);
         if (wave.next < end) {
             fanOut.enqueue(wave);
         }
@@ -162,7 +163,9 @@ final class Broadcast {
         long next = after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after));
         int datagrams = 0;
         do {
-            next = send(List.of(seat), promiseNs, next, to);
+            // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
+            Mark previous = next == backlog.start() ? Mark.NONE : backlog.before(next);
+            next = send(List.of(seat), promiseNs, previous, next, to);
             datagrams++;
         } while (next < to);
         return datagrams;
@@ -172,8 +175,8 @@ final class Broadcast {
         return backlog.before(backlog.end());
     }
 
-    private long send(List<RemoteSeat> seats, long promiseNs, long from, long to) {
-        AudioHead head = new AudioHead(feedAlive, ms(promiseNs), ms(holdNs()), backlog.before(from));
+    private long send(List<RemoteSeat> seats, long promiseNs, Mark previous, long from, long to) {
+        AudioHead head = new AudioHead(feedAlive, ms(promiseNs), ms(holdNs()), previous);
         return fanOut.send(seats, roomKey, head, backlog, from, to);
     }
 

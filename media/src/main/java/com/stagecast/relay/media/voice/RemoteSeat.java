@@ -157,7 +157,7 @@ final class RemoteSeat extends Seat {
             }
             advice = hasGoodStandby() ? null : chooseStandby(ping.avoid());
         }
-        server.send(session, new Reply.Pong(ping.askedUs(), nowNs / 1000, audience.broadcast.newest(), advice));
+        server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, audience.broadcast.newest(), advice));
     }
 
     private void onResend(Request.Resend resend, long nowNs) {

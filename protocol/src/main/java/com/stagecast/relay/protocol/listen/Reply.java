@@ -42,13 +42,13 @@ public sealed interface Reply {
      * @param standby null unless the listener needs another
      */
     record Pong(
-            long askedUs,
+            long askedNs,
             long serverUs,
             Mark newest,
             @Nullable Standby standby) implements Reply {
         @Override
         public Writer write(Writer out) {
-            return writeOptional(newest.write(out.u8(2).varint(askedUs).varint(serverUs)), standby);
+            return writeOptional(newest.write(out.u8(2).varint(askedNs).varint(serverUs)), standby);
         }
     }
 

@@ -15,17 +15,18 @@ public sealed interface Request {
     /**
      * Renews the lease, asks the time, and states what the listener wants of this server.
      *
+     * @param askedNs the listener's clock, which the server only echoes
      * @param wantsSeat whether this is to be its server, rather than its standby
      * @param wantsRepeats whether each datagram should also carry the frames before it
      * @param standby the name of its standby, or empty if it needs one
      * @param avoid the name of a server that has just failed it, or empty
      */
-    record Ping(long askedUs, boolean wantsSeat, boolean wantsRepeats, String standby, String avoid)
+    record Ping(long askedNs, boolean wantsSeat, boolean wantsRepeats, String standby, String avoid)
             implements Request {
         @Override
         public Writer write(Writer out) {
             return out.u8(1)
-                    .varint(askedUs)
+                    .varint(askedNs)
                     .bool(wantsSeat)
                     .bool(wantsRepeats)
                     .text(standby)

@@ -55,9 +55,18 @@ public final class Sequencer {
         return Verdict.TAKEN;
     }
 
+    /** Whether a waiting frame's turn has come. */
+    public boolean isReady(long nowNs) {
+        return !waiting.isEmpty()
+                && (!waiting.get(0).previous.isAfter(mark)
+                        || mark.equals(Mark.NONE)
+                        || waiting.size() > MAX_WAITING
+                        || nowNs >= dueNs());
+    }
+
     /** The next frame whose turn has come, or null. */
     public @Nullable Frame poll(long nowNs) {
-        while (!waiting.isEmpty() && isReady(waiting.get(0), nowNs)) {
+        while (isReady(nowNs)) {
             Waiting next = waiting.remove(0);
             if (!isFenced(next.frame)) {
                 mark = next.place;
@@ -94,10 +103,6 @@ public final class Sequencer {
     /** Drops the frames that wait. Copies of them are welcome afterwards. */
     public void dropWaiting() {
         waiting.clear();
-    }
-
-    private boolean isReady(Waiting first, long nowNs) {
-        return !first.previous.isAfter(mark) || mark.grant() == 0 || waiting.size() > MAX_WAITING || nowNs >= dueNs();
     }
 
     private boolean isFenced(Frame frame) {

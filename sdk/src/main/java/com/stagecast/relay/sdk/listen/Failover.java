@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Failover {
     private static final long TAKE_OVER_AFTER_NS = 500 * Timing.MS;
+    private static final long FAILED_AFTER_NS = 60 * Timing.MS;
+
+    /** Any server falls behind while it waits for the slower lane, so only one that never draws level is left. */
+    private static final long TAKE_OVER_FROM_LAGGARD_NS = 2 * Timing.SECOND;
 
     /** Longer than the moments for which a lagging server seems to have caught up. */
     private static final long TRUST_AGAIN_AFTER_NS = 200 * Timing.MS;
@@ -23,6 +27,8 @@ final class Failover {
     private long owedByNs;
     private boolean inDoubt;
     private long soundAgainNs;
+    private long failedSinceNs;
+    private long levelNs;
     private long coverAtNs;
     private long coverAgainNs;
 
@@ -32,10 +38,10 @@ final class Failover {
     }
 
     /** The standby has this frame, so the server has a moment to show it too. */
-    void onShownByStandby(Mark place, Line server, long nowNs) {
+    void onShownByStandby(Mark place, Line server, Line standby, long nowNs) {
         if (place.isAfter(server.newest) && !owed.isAfter(server.newest)) {
             owed = place;
-            owedByNs = nowNs + server.holdNs() + server.slackNs();
+            owedByNs = nowNs + server.holdNs() + Math.min(server.slackNs(), standby.slackNs());
         }
     }
 
@@ -53,37 +59,45 @@ final class Failover {
     void reset() {
         owed = Mark.NONE;
         inDoubt = false;
+        failedSinceNs = 0;
     }
 
     boolean shouldTakeOver(@Nullable Line server, Line standby, boolean moving, long nowNs) {
-        return inDoubt
-                && standby.isSound(nowNs)
-                && (server == null
-                        || moving
-                        || (!isSound(server, nowNs) && nowNs - standby.soundSinceNs() >= TAKE_OVER_AFTER_NS));
+        if (!inDoubt || !standby.isSound(nowNs)) {
+            return false;
+        } else if (server == null || moving) {
+            return true;
+        }
+        boolean failed = failedSinceNs != 0 && nowNs - failedSinceNs >= FAILED_AFTER_NS;
+        return failed
+                ? nowNs - standby.soundSinceNs() >= TAKE_OVER_AFTER_NS
+                : nowNs - Math.max(levelNs, standby.soundSinceNs()) >= TAKE_OVER_FROM_LAGGARD_NS;
     }
 
     /** Starts, renews or ends the cover, and returns when to call again. */
     long onTick(@Nullable Line server, @Nullable Line standby, Mark mark, boolean moving, long nowNs) {
-        long dueNs = Long.MAX_VALUE;
-        if (server == null || moving || !isSound(server, nowNs)) {
-            soundAgainNs = 0;
-            doubt(server, nowNs);
-        } else {
-            soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
-            dueNs = Math.min(server.promisedByNs(), owed.isAfter(server.newest) ? owedByNs : Long.MAX_VALUE);
-            if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
-                inDoubt = false;
-                if (standby != null) {
-                    standby.send(new Request.Rest());
-                }
-            }
-            return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
+        boolean keepsPromises = server != null && server.isSound(nowNs);
+        failedSinceNs = keepsPromises ? 0 : failedSinceNs == 0 ? nowNs : failedSinceNs;
+        if (server != null && (standby == null || !standby.newest.isAfter(server.newest))) {
+            levelNs = nowNs;
         }
-        return standby == null || !standby.hasSaidHello() ? dueNs : cover(standby, mark, nowNs);
+        if (server == null || moving || !isSound(server, nowNs)) {
+            doubt(server, nowNs);
+            return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(standby, mark, nowNs);
+        }
+        soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
+        if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
+            inDoubt = false;
+            if (standby != null) {
+                standby.send(new Request.Rest());
+            }
+        }
+        long dueNs = Math.min(server.promisedByNs(), owed.isAfter(server.newest) ? owedByNs : Long.MAX_VALUE);
+        return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
     }
 
     private void doubt(@Nullable Line server, long nowNs) {
+        soundAgainNs = 0;
         if (!inDoubt) {
             inDoubt = true;
             coverAfresh();

@@ -83,17 +83,19 @@ final class Gate {
         }
     }
 
-    /** The next frame whose turn has come, or null. Pass it to {@link #admits} just before it is played. */
-    @Nullable
-    Frame next(long nowNs) {
-        return sequencer.poll(nowNs);
+    boolean hasNext(long nowNs) {
+        return sequencer.isReady(nowNs);
     }
 
-    /** The last look at the clock. */
-    boolean admits(Frame frame, long nowNs) {
-        if (frame.isTooOld(nowNs)) {
+    /** The next frame to play, after a last look at the clock. Null if it has been fenced or has grown too old. */
+    @Nullable
+    Frame next(long nowNs) {
+        Frame frame = sequencer.poll(nowNs);
+        if (frame == null) {
+            return null;
+        } else if (frame.isTooOld(nowNs)) {
             late++;
-            return false;
+            return null;
         }
         if (last != null && last.grant() == frame.grant() && !frame.startsTake()) {
             long skipped = frame.sequence() - last.sequence() - 1;
@@ -106,7 +108,7 @@ final class Gate {
         last = frame;
         lastPlayedNs = nowNs;
         played++;
-        return true;
+        return frame;
     }
 
     /** The capture times of waiting frames mean nothing after the clock has stood still. */
@@ -118,8 +120,8 @@ final class Gate {
         return sequencer.dueNs() == Long.MAX_VALUE && askAtNs == Long.MAX_VALUE && !announced.isAfter(mark());
     }
 
-    /** Asks for what is missing: first the server, then its standby as well. Returns when to call again. */
-    long repair(@Nullable Line server, @Nullable Line standby, long nowNs) {
+    /** Asks for what is missing: first one server, then the other as well. Returns when to call again. */
+    long repair(@Nullable Line server, @Nullable Line other, long nowNs) {
         Mark upTo = sequencer.behindLastHole();
         upTo = upTo == null && announced.isAfter(mark()) ? announced : upTo;
         if (upTo == null || server == null) {
@@ -129,8 +131,8 @@ final class Gate {
             askAtNs = nowNs + FIRST_ASK_NS;
         } else if (nowNs >= askAtNs) {
             server.send(new Request.Resend(mark(), upTo));
-            if (askedBefore && standby != null) {
-                standby.send(new Request.Resend(mark(), upTo));
+            if (askedBefore && other != null) {
+                other.send(new Request.Resend(mark(), upTo));
             }
             announced = askedBefore ? Mark.NONE : announced;
             askedBefore = true;

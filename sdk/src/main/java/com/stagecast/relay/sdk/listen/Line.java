@@ -183,12 +183,12 @@ final class Line {
     }
 
     void onPong(Reply.Pong pong, long nowNs) {
-        long askedNs = Math.min(pong.askedUs(), nowNs / 1000) * 1000;
+        long askedNs = Math.min(pong.askedNs(), nowNs);
         clock.onAnswer(askedNs, pong.serverUs(), nowNs);
         // The lesser of two samples follows a change of network, but not one stall.
         rttNs = Math.min(nowNs - askedNs, lastRttNs);
         lastRttNs = nowNs - askedNs;
-        if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs - 1000 && clock.isKnown()) {
+        if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs && clock.isKnown()) {
             unansweredSinceNs = 0;
             pingAgainNs = PING_AGAIN_NS;
             // Listeners who joined together drift apart.

@@ -36,6 +36,11 @@ final class Lines {
     }
 
     @Nullable
+    Line former() {
+        return former;
+    }
+
+    @Nullable
     Line find(long session) {
         if (server != null && server.id == session) {
             return server;
@@ -121,13 +126,13 @@ final class Lines {
         if (server != null) {
             if (server.isPingDue(nowNs)) {
                 String name = standby == null ? "" : standby.server();
-                server.ping(new Request.Ping(nowNs / 1000, true, wantsRepeats, name, failed), nowNs);
+                server.ping(new Request.Ping(nowNs, true, wantsRepeats, name, failed), nowNs);
             }
             dueNs = Math.min(dueNs, server.onTick());
         }
         if (standby != null) {
             if (standby.isPingDue(nowNs)) {
-                standby.ping(new Request.Ping(nowNs / 1000, false, wantsRepeats, "", ""), nowNs);
+                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, "", ""), nowNs);
             }
             dueNs = Math.min(dueNs, standby.onTick());
         }

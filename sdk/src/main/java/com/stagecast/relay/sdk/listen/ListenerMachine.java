@@ -150,7 +150,7 @@ public final class ListenerMachine implements Machine {
         gate.onAudio(line, keys, in, nowNs);
         Line server = lines.server();
         if (server != null && line == lines.standby()) {
-            failover.onShownByStandby(line.newest, server, nowNs);
+            failover.onShownByStandby(line.newest, server, line, nowNs);
         }
         play(nowNs);
         boolean usual = line == server && silentSinceNs == 0 && !failover.isInDoubt() && gate.isWhole();
@@ -158,11 +158,9 @@ public final class ListenerMachine implements Machine {
     }
 
     private void play(long sinceNs) {
-        for (Frame frame = gate.next(sinceNs); frame != null; frame = gate.next(sinceNs)) {
-            if (state == ListenerState.ENDED || hasSlept()) {
-                return;
-            }
-            if (gate.admits(frame, env.nowNs())) {
+        while (gate.hasNext(sinceNs) && state != ListenerState.ENDED && !hasSlept()) {
+            Frame frame = gate.next(env.nowNs());
+            if (frame != null) {
                 events.onFrame(frame);
             }
         }
@@ -226,7 +224,7 @@ public final class ListenerMachine implements Machine {
         if (line == server) {
             onAdvice(pong.standby(), nowNs);
         } else if (server != null && line == lines.standby()) {
-            failover.onShownByStandby(pong.newest(), server, nowNs);
+            failover.onShownByStandby(pong.newest(), server, line, nowNs);
         }
     }
 
@@ -285,7 +283,7 @@ public final class ListenerMachine implements Machine {
         }
         Line server = lines.server();
         long nextNs = failover.onTick(server, standby, gate.mark(), movingInCell, nowNs);
-        nextNs = Math.min(nextNs, gate.repair(server, standby, nowNs));
+        nextNs = Math.min(nextNs, repair(nowNs));
         nextNs = Math.min(nextNs, lines.onTick(gate.wantsRepeats(nowNs), nowNs));
         boolean hears = (server != null && server.hasSentAudio() && failover.isSound(server, nowNs))
                 || (standby != null && failover.isInDoubt() && standby.isSound(nowNs));
@@ -299,6 +297,18 @@ public final class ListenerMachine implements Machine {
             show(ListenerState.RECONNECTING, answers(server, nowNs) ? Cause.NO_FEED : Cause.SERVER_LOST);
         }
         return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
+    }
+
+    /** A server that has only just joined the room lacks its last frames, so the one that was left is asked for those. */
+    private long repair(long nowNs) {
+        Line former = lines.former();
+        Line standby = lines.standby();
+        if (former != null && former.isSound(nowNs)) {
+            return gate.repair(former, null, nowNs);
+        }
+        return standby != null && standby.isSound(nowNs) && !failover.isSound(lines.server(), nowNs)
+                ? gate.repair(standby, lines.server(), nowNs)
+                : gate.repair(lines.server(), standby, nowNs);
     }
 
     private Search.Goal goal(boolean moving, long nowNs) {

@@ -13,6 +13,7 @@ import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
@@ -114,7 +115,15 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
-                case VOICE -> serveEdges(loop, run(role, loop, VoiceServer::new));
+                case VOICE ->
+                    serveEdges(
+                            loop,
+                            run(
+                                    role,
+                                    loop,
+                                    context -> new VoiceServer(
+                                            context,
+                                            new VoiceOptions(config.tuning().framesPerDatagram()))));
             }
             health.watch(label(role), loop);
             Counter catalogVersion = loop.counters().get("catalog_version");
