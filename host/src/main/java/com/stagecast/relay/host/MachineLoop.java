@@ -190,9 +190,9 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     protected void measure() {
-        main.countKernelDrops();
+        main.measure();
         for (Port port : extras) {
-            port.countKernelDrops();
+            port.measure();
         }
     }
 

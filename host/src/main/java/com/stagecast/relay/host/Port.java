@@ -116,7 +116,8 @@ public final class Port implements Env, AutoCloseable {
         return machine;
     }
 
-    void countKernelDrops() {
+    void measure() {
+        outlet.measure();
         long total = socket.kernelDrops();
         kernelDrops.add(total - kernelDropsCounted);
         kernelDropsCounted = total;

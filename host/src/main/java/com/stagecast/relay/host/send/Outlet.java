@@ -14,6 +14,9 @@ public interface Outlet extends AutoCloseable {
         return 0;
     }
 
+    /** Brings the counters up to date with what its own threads have done. */
+    default void measure() {}
+
     @Override
     void close();
 }

@@ -9,6 +9,16 @@ public interface Sending {
     /** Ordinary UDP, on the caller's thread. */
     Sending UDP = UdpOutlet::new;
 
+    /** Through AF_XDP on a network interface. Opening it fails, with the cause, where that cannot be done. */
+    static Sending xdp(String interfaceName) {
+        return (socket, counters) -> XdpOutlet.open(interfaceName, socket, counters);
+    }
+
+    /** This way of sending, on several threads. With 1, the caller's thread does the work. */
+    default Sending onThreads(int count) {
+        return count == 1 ? this : (socket, counters) -> new SenderThreads(count, this, socket, counters);
+    }
+
     /** The counters belong to the thread that will use the outlet. */
     Outlet open(Socket socket, Counters counters) throws IOException;
 }

@@ -24,10 +24,8 @@ import java.util.random.RandomGenerator;
  * #post}, {@link #ask}, {@link #close} and the measurements is for that thread.
  */
 public final class Swarm extends Loop {
-    /** 127.1.0.1 upwards. Each swarm has its own port, so different swarms may use the same addresses. */
-    private static final int FIRST_LOOPBACK_IP = 0x7f010001;
-
-    private static final int LOOPBACK_IPS = 0xfe0000;
+    private static final Address FIRST_LOOPBACK_IP = Address.ipv4(0x7f010001, 0);
+    private static final int SHARED_IPS = 0xfe0000;
     private static final int SHARED_BUFFER_BYTES = 64 << 20;
     private static final int MAX_BATCHES_PER_SOCKET = 16;
 
@@ -53,7 +51,10 @@ public final class Swarm extends Loop {
     private final Counter unclaimed = counters().dropped("no_such_client");
     private final Counter kernelDrops = counters().dropped("kernel_receive_buffer");
     private final Epoll epoll;
+
+    /** The address of every client, or the first of the range that they take theirs from. */
     private final Address local;
+
     private final boolean shared;
     private final Port first;
     private final int firstPortNumber;
@@ -76,7 +77,15 @@ public final class Swarm extends Loop {
 
     /** For servers on this host: each client has its own address in 127.0.0.0/8, and all share one socket. */
     public static Swarm onLoopback(String name) throws IOException {
-        return new Swarm(name, new Epoll(), Address.ipv4(0, 0), true);
+        return onRange(name, FIRST_LOOPBACK_IP);
+    }
+
+    /**
+     * As {@link #onLoopback}, in any IPv4 /8 that is routed to this host and that it takes as local. Each swarm has its
+     * own port, so several may use the same range.
+     */
+    public static Swarm onRange(String name, Address firstIp) throws IOException {
+        return new Swarm(name, new Epoll(), firstIp, true);
     }
 
     /** For servers anywhere: each client has its own socket on this address, so the limit on open files applies. */
@@ -110,7 +119,7 @@ public final class Swarm extends Loop {
     /** Gives the client an address that no other has. */
     Place place(SwarmClient client) {
         if (shared) {
-            int ip = FIRST_LOOPBACK_IP + addressesUsed++ % LOOPBACK_IPS;
+            int ip = (int) local.low() + addressesUsed++ % SHARED_IPS;
             first.clients().put(ip, client);
             return new Place(first, ip, Address.ipv4(ip, firstPortNumber));
         }
@@ -213,7 +222,7 @@ public final class Swarm extends Loop {
     }
 
     private Port openPort() throws IOException {
-        Port port = new Port(Socket.udp(local), new Int2ObjectOpenHashMap<>(1));
+        Port port = new Port(Socket.udp(shared ? Address.ipv4(0, 0) : local), new Int2ObjectOpenHashMap<>(1));
         epoll.add(port.socket());
         portsByFd.put(port.socket().fd(), port);
         return port;

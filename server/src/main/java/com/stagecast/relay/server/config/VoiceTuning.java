@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.config;
 
+import com.stagecast.relay.host.send.Sending;
 /**
  * How a voice server sends.
  *
@@ -10,4 +11,12 @@ package com.stagecast.relay.server.config;
 public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface) {
     public static final int AUTO = 0;
     public static final VoiceTuning DEFAULT = new VoiceTuning(AUTO, AUTO, "");
+
+    private static final int MAX_AUTO_THREADS = 8;
+
+    public Sending sending() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int threads = sendThreads == AUTO ? Math.min(cores, MAX_AUTO_THREADS) : sendThreads;
+        return (xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface)).onThreads(threads);
+    }
 }

@@ -109,7 +109,8 @@ public final class RunningNode implements AutoCloseable {
     private void startRoles() throws IOException {
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
-            MachineLoop loop = keep(MachineLoop.bind(label(role), config.bindOf(role), Sending.UDP));
+            Sending sending = role == Role.VOICE ? config.tuning().sending() : Sending.UDP;
+            MachineLoop loop = keep(MachineLoop.bind(label(role), config.bindOf(role), sending));
             switch (role) {
                 case BROKER -> run(role, loop, Broker::new);
                 case BRIDGE -> run(role, loop, Bridge::new);

@@ -1,0 +1,94 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.host.linux.Netlink;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A cache of the kernel's own routing decisions for one interface. It asks again often enough to follow changes. */
+final class NextHops implements AutoCloseable {
+    private static final int MAX_DESTINATIONS = 65_536;
+    private static final long ROUTE_LIFE_NS = 10 * Timing.SECOND;
+    private static final long NEIGHBOUR_LIFE_NS = Timing.SECOND;
+    private static final long UNRESOLVED_LIFE_NS = 10 * Timing.MS;
+
+    /** What the frames for any number of destinations have in common. */
+    static final class Hop {
+        private final Netlink.Route route;
+        private long ethernetAddress = Netlink.UNRESOLVED;
+        private long expiresNs;
+
+        Hop(Netlink.Route route) {
+            this.route = route;
+        }
+
+        Address source() {
+            return route.source();
+        }
+
+        long ethernetAddress() {
+            return ethernetAddress;
+        }
+    }
+
+    private record Entry(long high, long low, @Nullable Hop hop, long expiresNs) {}
+
+    private final Long2ObjectOpenHashMap<Entry> byDestination = new Long2ObjectOpenHashMap<>();
+    private final Map<Netlink.Route, Hop> hops = new HashMap<>();
+    private final Netlink kernel = new Netlink();
+    private final int interfaceIndex;
+    private final @Nullable Address source;
+
+    NextHops(int interfaceIndex, Address bound) throws IOException {
+        this.interfaceIndex = interfaceIndex;
+        source = bound.toSocketAddress().getAddress().isAnyLocalAddress() ? null : bound.withPort(0);
+    }
+
+    /**
+     * Null if the kernel must send this datagram: it leaves by another interface, or its neighbour is unresolved. Once
+     * a second it is null for each neighbour anyway, because the kernel checks only on those that it sends to itself.
+     */
+    @Nullable
+    Hop find(Address to, long nowNs) {
+        long key = to.high() * 0x9E3779B97F4A7C15L ^ to.low();
+        Entry entry = byDestination.get(key);
+        if (entry == null || entry.high() != to.high() || entry.low() != to.low() || nowNs > entry.expiresNs()) {
+            entry = lookUp(to, nowNs);
+            byDestination.put(key, entry);
+        }
+        Hop hop = entry.hop();
+        if (hop == null) {
+            return null;
+        }
+        if (nowNs > hop.expiresNs) {
+            hop.ethernetAddress = kernel.neighbour(interfaceIndex, hop.route.nextHop());
+            hop.expiresNs =
+                    nowNs + (hop.ethernetAddress == Netlink.UNRESOLVED ? UNRESOLVED_LIFE_NS : NEIGHBOUR_LIFE_NS);
+            return null;
+        }
+        return hop.ethernetAddress == Netlink.UNRESOLVED ? null : hop;
+    }
+
+    @Override
+    public void close() {
+        kernel.close();
+    }
+
+    private Entry lookUp(Address to, long nowNs) {
+        if (byDestination.size() >= MAX_DESTINATIONS || hops.size() >= MAX_DESTINATIONS) {
+            byDestination.clear();
+            hops.clear();
+        }
+        Netlink.Route route = source == null || source.isIpv4() == to.isIpv4() ? kernel.route(to, source) : null;
+        Hop hop = route == null || route.interfaceIndex() != interfaceIndex
+                ? null
+                : hops.computeIfAbsent(route, Hop::new);
+        // Lives differ, so that those who joined together are not all looked up again in one round of sending.
+        long lifeNs = ROUTE_LIFE_NS + Math.floorMod(to.low() * 0x9E3779B97F4A7C15L, ROUTE_LIFE_NS);
+        return new Entry(to.high(), to.low(), hop, nowNs + lifeNs);
+    }
+}

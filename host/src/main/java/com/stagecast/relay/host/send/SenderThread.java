@@ -1,0 +1,145 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Datagram;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A thread that sends what one other thread, the producer, puts in its ring. Datagrams are numbered as they are added:
+ * those below {@code sent} have reached the kernel, and those from there to {@code published} are this thread's.
+ */
+final class SenderThread {
+    /** About 25 ms of sending. A producer that is further ahead waits, as it would if it were sending by itself. */
+    private static final int SLOTS = 4096;
+
+    private static final int RING_BYTES = 1 << 20;
+    private static final int BATCH = 64;
+
+    /** Waking a thread costs the producer about as much as sending this many itself. */
+    private static final int WORTH_WAKING = 3;
+
+    private static final long FULL_WAIT_NS = 100_000;
+
+    private final Address[] destinations = new Address[SLOTS];
+    private final long[] starts = new long[SLOTS];
+    private final int[] lengths = new int[SLOTS];
+
+    /** A datagram that starts near the end runs on into the margin rather than wrap. */
+    private final byte[] ring = new byte[RING_BYTES + Datagram.MAX_BYTES];
+
+    private final LoadMeter meter = new LoadMeter();
+    private final Map<String, Long> addedUp = new HashMap<>();
+    private final Outlet outlet;
+    private final Counters own;
+    private final Counters total;
+    private final Counter waits;
+    private final Thread thread;
+    private volatile long published;
+    private volatile long sent;
+    private volatile boolean stopped;
+    private long added;
+    private long bytesAdded;
+
+    /** The outlet writes to {@code own}, and the producer adds that to {@code total}. */
+    SenderThread(String name, Outlet outlet, Counters own, Counters total) {
+        this.outlet = outlet;
+        this.own = own;
+        this.total = total;
+        waits = total.get("send_queue_waits_total");
+        thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+        thread.start();
+    }
+
+    void add(Address to, byte[] datagram, int offset, int length) {
+        while (isFull(length)) {
+            if (!thread.isAlive()) {
+                throw new AssertionError(thread.getName() + " has died");
+            }
+            waits.increment();
+            publish();
+            LockSupport.parkNanos(FULL_WAIT_NS);
+        }
+        int slot = (int) (added++ % SLOTS);
+        destinations[slot] = to;
+        starts[slot] = bytesAdded;
+        lengths[slot] = length;
+        System.arraycopy(datagram, offset, ring, (int) (bytesAdded % RING_BYTES), length);
+        bytesAdded += length;
+        if (added - published >= BATCH) {
+            publish();
+        }
+    }
+
+    /** Hands over what is pending, or takes it back and sends it directly if it is little and would overtake nothing. */
+    void flush(Outlet direct) {
+        long first = published;
+        if (added - first < WORTH_WAKING && sent == first) {
+            sendRange(first, added, direct);
+            added = first;
+        } else if (added > first) {
+            publish();
+        }
+    }
+
+    double load() {
+        return meter.load();
+    }
+
+    void addUpCounters() {
+        own.snapshot().forEach((name, value) -> {
+            total.get(name).add(value - addedUp.getOrDefault(name, 0L));
+            addedUp.put(name, value);
+        });
+    }
+
+    /** Returns once what was published has been sent, so that the socket can be closed. */
+    void stop() {
+        stopped = true;
+        LockSupport.unpark(thread);
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean isFull(int length) {
+        long oldest = sent;
+        return added - oldest == SLOTS
+                || (added > oldest && bytesAdded + length - starts[(int) (oldest % SLOTS)] > RING_BYTES);
+    }
+
+    private void publish() {
+        published = added;
+        LockSupport.unpark(thread);
+    }
+
+    private void run() {
+        try (outlet) {
+            while (!stopped || sent < published) {
+                long first = sent;
+                long end = Math.min(published, first + BATCH);
+                sendRange(first, end, outlet);
+                outlet.flush();
+                sent = end;
+                long nowNs = System.nanoTime();
+                meter.update(nowNs);
+                if (end == published) {
+                    LockSupport.parkNanos(LoadMeter.WINDOW_NS);
+                    meter.slept(System.nanoTime() - nowNs);
+                }
+            }
+        }
+    }
+
+    private void sendRange(long first, long end, Outlet way) {
+        for (long number = first; number < end; number++) {
+            int slot = (int) (number % SLOTS);
+            way.send(destinations[slot], ring, (int) (starts[slot] % RING_BYTES), lengths[slot]);
+        }
+    }
+}

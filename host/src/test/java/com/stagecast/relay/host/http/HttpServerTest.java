@@ -1,0 +1,138 @@
+package com.stagecast.relay.host.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.protocol.env.Counters;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HttpServerTest {
+    private final CompletableFuture<Response> slow = new CompletableFuture<>();
+    private HttpServer server;
+
+    @BeforeEach
+    void start() throws IOException {
+        Routes routes = new Routes()
+                .add(
+                        "GET",
+                        "/rooms/{room}",
+                        request -> Response.text(200, "<" + request.param("room") + ">")
+                                .now())
+                .add("GET", "/slow", _ -> slow)
+                .add("GET", "/release", _ -> {
+                    var _ = CompletableFuture.runAsync(() -> slow.complete(Response.text(200, "first")));
+                    return Response.text(200, "second").now();
+                })
+                .add(
+                        "GET",
+                        "/header",
+                        request -> Response.empty(200)
+                                .withHeader("X-Name", request.query("name"))
+                                .now())
+                .webSocket("/ws/{room}", request -> new Greeter(request.param("room")));
+        server = HttpServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, new Counters());
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void decodesASegmentOnceAndAfterSplitting() throws IOException {
+        assertThat(get("/rooms/a%2Fb+c%2520%E6%B1%BA")).endsWith("<a/b+c%20\u6c7a>");
+    }
+
+    @Test
+    void refusesWhatItCannotServeAndSaysWhy() throws IOException {
+        assertThat(get("/rooms/%zz")).startsWith("HTTP/1.1 400").contains("percent-encoded");
+        assertThat(get("/rooms/%ff")).startsWith("HTTP/1.1 400");
+        assertThat(get("/rooms/")).startsWith("HTTP/1.1 404");
+        assertThat(get("/ws/final")).startsWith("HTTP/1.1 426");
+        assertThat(get("/" + "x".repeat(HttpServer.MAX_LINE_BYTES))).contains(" 400 ");
+        assertThat(raw("PUT /slow HTTP/1.1\r\nConnection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 405")
+                .contains("Allow: GET");
+        assertThat(raw("PUT /slow HTTP/1.1\r\nConnection: close\r\nContent-Length: 70000\r\n\r\n"))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void aUsersTextCannotAddAHeader() throws IOException {
+        assertThat(get("/header?name=a%0d%0aSet-Cookie:b"))
+                .startsWith("HTTP/1.1 500")
+                .doesNotContain("Set-Cookie");
+    }
+
+    @Test
+    void answersPipelinedRequestsInTheirOrder() throws IOException {
+        assertThat(raw("GET /slow HTTP/1.1\r\n\r\nGET /release HTTP/1.1\r\nConnection: close\r\n\r\n"))
+                .containsSubsequence("first", "second");
+    }
+
+    @Test
+    void handsAnUpgradedConnectionToItsRoute() throws Exception {
+        CompletableFuture<String> reply = new CompletableFuture<>();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            WebSocket socket = client.newWebSocketBuilder()
+                    .buildAsync(
+                            URI.create("ws://127.0.0.1:" + server.address().getPort() + "/ws/final?x=1"),
+                            new WebSocket.Listener() {
+                                @Override
+                                public CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
+                                    reply.complete(text.toString());
+                                    return null;
+                                }
+                            })
+                    .get();
+            socket.sendText("hello", true).get();
+
+            assertThat(reply.get()).isEqualTo("hello final");
+            socket.abort();
+        }
+    }
+
+    private String get(String path) throws IOException {
+        return raw("GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n");
+    }
+
+    private String raw(String request) throws IOException {
+        try (Socket socket =
+                new Socket(server.address().getAddress(), server.address().getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private static final class Greeter extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+        private final String room;
+
+        Greeter(String room) {
+            this.room = room;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
+            var _ = context.writeAndFlush(new TextWebSocketFrame(frame.text() + " " + room));
+        }
+    }
+}

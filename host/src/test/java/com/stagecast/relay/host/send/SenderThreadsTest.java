@@ -1,0 +1,104 @@
+package com.stagecast.relay.host.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.host.Probe;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Datagram;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SenderThreadsTest {
+    private static final int ADDRESSES = 50;
+
+    private final AtomicIntegerArray nextNumber = new AtomicIntegerArray(ADDRESSES);
+    private final AtomicInteger wrong = new AtomicInteger();
+    private final CountDownLatch kernelAccepts = new CountDownLatch(1);
+
+    @Test
+    void deliversEveryDatagramWholeAndInOrderThroughAFullRingAndTheDirectWay() throws Exception {
+        Counters counters = new Counters();
+        SenderThread thread = new SenderThread("sender", new Checker(), new Counters(), counters);
+        Thread release = Thread.startVirtualThread(() -> {
+            while (counters.get("send_queue_waits_total").value() == 0) {
+                Thread.yield();
+            }
+            kernelAccepts.countDown();
+        });
+        SplittableRandom random = new SplittableRandom(1);
+        int[] numbers = new int[ADDRESSES];
+        for (int round = 0; round < 20_000; round++) {
+            for (int burst = round % 1000 == 0 ? 6000 : random.nextInt(4); burst > 0; burst--) {
+                int port = random.nextInt(ADDRESSES);
+                byte[] datagram = datagram(numbers[port]++, random.nextInt(4, Datagram.MAX_BYTES + 1));
+                thread.add(Probe.LOOPBACK.withPort(port), datagram, 0, datagram.length);
+            }
+            thread.flush(new Checker());
+        }
+        thread.stop();
+        release.join();
+
+        assertThat(wrong).hasValue(0);
+        assertThat(nextNumber).containsExactly(numbers);
+    }
+
+    @Test
+    void everyThreadTakesAShareAndItsCountersAddUp() throws Exception {
+        Counters counters = new Counters();
+        Sending counting = (_, own) -> new Checker() {
+            @Override
+            public void send(Address to, byte[] datagram, int offset, int length) {
+                own.get(Thread.currentThread().getName()).increment();
+            }
+        };
+        try (Socket socket = Socket.udp(Probe.LOOPBACK)) {
+            Outlet outlet = counting.onThreads(4).open(socket, counters);
+            for (int i = 0; i < 4 * 960; i++) {
+                outlet.send(Address.ipv4(0x7f010000 + i, socket.localAddress().port()), new byte[1], 0, 1);
+            }
+            outlet.close();
+            outlet.measure();
+        }
+
+        assertThat(counters.snapshot().subMap("sender-0", "sender-9").values())
+                .hasSize(4)
+                .allSatisfy(share -> assertThat(share).isBetween(900L, 1020L));
+    }
+
+    private static byte[] datagram(int number, int length) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) (number + length));
+        ByteBuffer.wrap(bytes).putInt(number);
+        return bytes;
+    }
+
+    private class Checker implements Outlet {
+        @Override
+        public void send(Address to, byte[] datagram, int offset, int length) {
+            try {
+                kernelAccepts.await();
+            } catch (InterruptedException e) {
+                throw new AssertionError(e);
+            }
+            byte[] expected = datagram(nextNumber.getAndIncrement(to.port()), length);
+            if (!Arrays.equals(expected, 0, length, datagram, offset, offset + length)) {
+                wrong.incrementAndGet();
+            }
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close() {}
+    }
+}

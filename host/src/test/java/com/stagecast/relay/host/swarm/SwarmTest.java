@@ -1,0 +1,118 @@
+package com.stagecast.relay.host.swarm;
+
+import static com.stagecast.relay.host.Probe.LOOPBACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.Probe;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class SwarmTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void eachClientHasItsOwnAddressAndGetsOnlyItsOwnDatagrams(boolean sharedSocket) throws Exception {
+        try (MachineLoop server = MachineLoop.bind("echo", LOOPBACK);
+                Swarm swarm = open(sharedSocket)) {
+            Probe seen = server.start(Probe::echoing);
+            List<Probe> probes = new ArrayList<>();
+            for (int i = 0; i < 200; i++) {
+                Probe probe = Probe.silent();
+                byte[] number = new Writer().u16(i).toBytes();
+                probes.add(probe);
+                swarm.post(() -> {
+                    SwarmClient client = swarm.open();
+                    client.start(probe);
+                    client.send(server.address(), number, number.length);
+                });
+            }
+
+            Set<Address> addresses = new HashSet<>();
+            for (int i = 0; i < probes.size(); i++) {
+                assertThat(probes.get(i).next().bytes())
+                        .isEqualTo(new Writer().u16(i).toBytes());
+                addresses.add(seen.next().from());
+            }
+            assertThat(addresses).hasSize(probes.size());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClientThatHasMovedHearsOnlyAtItsNewAddress(boolean sharedSocket) throws Exception {
+        try (MachineLoop server = MachineLoop.bind("server", LOOPBACK);
+                Swarm swarm = open(sharedSocket)) {
+            server.start(_ -> Probe.silent());
+            Probe probe = Probe.silent();
+            List<Address> addresses = swarm.ask(() -> {
+                        SwarmClient client = swarm.open();
+                        client.start(probe);
+                        Address old = client.address();
+                        client.changeAddress();
+                        return List.of(old, client.address());
+                    })
+                    .get();
+
+            server.post(() -> {
+                server.send(addresses.getFirst(), new byte[] {1}, 1);
+                server.send(addresses.getLast(), new byte[] {2}, 1);
+            });
+
+            assertThat(probe.next().bytes()).containsExactly(2);
+        }
+    }
+
+    @Test
+    void reportsThatItFellBehind() throws Exception {
+        try (Swarm swarm = open(true)) {
+            long untilNs = System.nanoTime() + 150 * Timing.MS;
+            long heldNs = swarm.ask(() -> {
+                        long fromNs = System.nanoTime();
+                        while (System.nanoTime() < untilNs) {
+                            LockSupport.parkNanos(Timing.MS);
+                        }
+                        return System.nanoTime() - fromNs;
+                    })
+                    .get();
+            Probe.await(() -> swarm.takeWorstLagNs() >= heldNs);
+        }
+    }
+
+    @Test
+    void theWheelTicksAtTheEarliestTimeAskedAndNeverLosesAFarOne() throws Exception {
+        try (Swarm swarm = open(true)) {
+            SwarmClient client =
+                    CompletableFuture.supplyAsync(swarm::open, swarm::post).get();
+            TimerWheel wheel = new TimerWheel(0);
+            List<SwarmClient> ticked = new ArrayList<>();
+
+            wheel.schedule(client, 30 * Timing.MS);
+            wheel.schedule(client, 10 * Timing.MS + 1);
+            wheel.expire(10 * Timing.MS, ticked::add);
+            assertThat(ticked).isEmpty();
+            wheel.expire(40 * Timing.MS, ticked::add);
+            assertThat(ticked).hasSize(1);
+
+            wheel.schedule(client, Long.MAX_VALUE);
+            wheel.expire(2 * Timing.SECOND, ticked::add);
+            assertThat(ticked).hasSize(2);
+        }
+    }
+
+    private static Swarm open(boolean sharedSocket) throws IOException {
+        return sharedSocket ? Swarm.onLoopback("clients") : Swarm.onPorts("clients", LOOPBACK);
+    }
+}
