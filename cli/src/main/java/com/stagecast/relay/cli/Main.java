@@ -7,6 +7,7 @@ import com.stagecast.relay.cli.admin.RoomCommand;
 import com.stagecast.relay.cli.admin.WebhookCommand;
 import com.stagecast.relay.cli.audio.ListenCommand;
 import com.stagecast.relay.cli.audio.SpeakCommand;
+import com.stagecast.relay.cli.bench.BenchCommand;
 import com.stagecast.relay.cli.cluster.DownCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SpeakCommand.class,
             ListenCommand.class,
             RecordsCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -173,7 +173,9 @@ public final class MachineLoop extends Loop implements Env {
 
     private void receive(Port port) {
         int count = Messages.CAPACITY;
-        for (int batch = 0; batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.isOpen(); batch++) {
+        for (int batch = 0;
+                batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.machine() != null;
+                batch++) {
             count = inbox.receive(port.socket());
             received.add(count);
             for (int i = 0; i < count; i++) {

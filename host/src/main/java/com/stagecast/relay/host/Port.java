@@ -99,10 +99,6 @@ public final class Port implements Env, AutoCloseable {
         return loop.counters();
     }
 
-    boolean isOpen() {
-        return open;
-    }
-
     Socket socket() {
         return socket;
     }

@@ -30,7 +30,7 @@ class SenderThreadsTest {
         SenderThread thread = new SenderThread("sender", new Checker(), new Counters(), counters);
         Thread release = Thread.startVirtualThread(() -> {
             while (counters.get("send_queue_waits_total").value() == 0) {
-                Thread.yield();
+                Thread.onSpinWait();
             }
             kernelAccepts.countDown();
         });

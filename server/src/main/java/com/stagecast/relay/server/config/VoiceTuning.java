@@ -1,6 +1,7 @@
 package com.stagecast.relay.server.config;
 
 import com.stagecast.relay.host.send.Sending;
+
 /**
  * How a voice server sends.
  *

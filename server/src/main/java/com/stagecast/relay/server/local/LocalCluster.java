@@ -72,6 +72,13 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
+    /** The user plus system time that a running node has used, to the kernel's 10 ms. */
+    public Duration cpuTime(String name) {
+        return Optional.ofNullable(processes.get(name))
+                .flatMap(process -> process.info().totalCpuDuration())
+                .orElseThrow(() -> new IllegalStateException(name + " is not running; see " + log(name)));
+    }
+
     public Path log(String name) {
         return runFolder().resolve(name + ".log");
     }

@@ -1,0 +1,9 @@
+package com.stagecast.relay.cli.bench;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "bench",
+        description = "Measure what the relay costs on this machine.",
+        subcommands = {FanOutCommand.class, DirectoryBench.class})
+public final class BenchCommand {}

@@ -1,0 +1,44 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+
+/** A speaker who never pauses. A frame that goes out late still bears the time at which it was due. */
+final class Caster implements Machine {
+    static final int FRAMES_PER_SECOND = 50;
+
+    private static final long FRAME_NS = Timing.SECOND / FRAMES_PER_SECOND;
+
+    private final Env env;
+    private final SpeakerMachine speaker;
+    private final int room;
+    private long dueNs;
+    private int number;
+
+    Caster(Env env, Relay relay, String token, int room) {
+        this.env = env;
+        this.room = room;
+        speaker = new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {});
+        dueNs = (env.nowNs() + env.random().nextLong(FRAME_NS)) / Timing.MS * Timing.MS;
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        speaker.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        for (; dueNs <= env.nowNs(); dueNs += FRAME_NS) {
+            speaker.send(Payload.of(room, number++, dueNs), (int) (FRAME_NS / 1000), dueNs);
+        }
+        return Math.min(dueNs, speaker.onTick());
+    }
+}

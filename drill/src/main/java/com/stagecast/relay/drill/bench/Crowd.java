@@ -1,0 +1,113 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.HdrHistogram.Histogram;
+
+/** Real SDK listeners on a few threads, all meant for one server. */
+final class Crowd implements AutoCloseable {
+    /** Joins are paced by the server, since a stampede is not what is being measured. */
+    private static final int MAX_JOINING = 100;
+
+    private static final long STALLED_AFTER_NS = 15 * Timing.SECOND;
+
+    /**
+     * What was played of the window's frames.
+     *
+     * @param fewest by any one listener
+     * @param lagNs the longest that a thread of listeners fell behind, which is no fault of the server's
+     */
+    record Heard(Histogram latencyUs, long fewest, long wrong, long lagNs) {}
+
+    private record Section(Swarm swarm, Tally tally, List<Ear> ears) {}
+
+    private final List<Section> sections = new ArrayList<>();
+    private final Testbed testbed;
+    private final String server;
+
+    Crowd(Testbed testbed, String server, int threads, boolean socketEach) throws IOException {
+        this.testbed = testbed;
+        this.server = server;
+        for (int i = 0; i < threads; i++) {
+            sections.add(
+                    new Section(testbed.network().swarm("listeners-" + i, socketEach), new Tally(), new ArrayList<>()));
+        }
+    }
+
+    /** Deals listeners round the rooms, and returns when all hear audio, or when no more are starting to. */
+    void join(int listeners, int rooms) {
+        int started = 0;
+        long progressNs = System.nanoTime();
+        for (int hearing = 0; hearing < listeners && System.nanoTime() - progressNs < STALLED_AFTER_NS; ) {
+            for (; started < Math.min(listeners, hearing + MAX_JOINING); started++) {
+                start(started, started % rooms);
+            }
+            Testbed.sleepUntil(System.nanoTime() + 10 * Timing.MS);
+            int before = hearing;
+            hearing = each(section -> section.tally().hearing).stream().mapToInt(Integer::intValue).sum();
+            progressNs = hearing > before ? System.nanoTime() : progressNs;
+        }
+    }
+
+    void count(long fromNs, long untilNs) {
+        each(section -> {
+            section.tally().fromNs = fromNs;
+            section.tally().untilNs = untilNs;
+            return section.swarm().takeWorstLagNs();
+        });
+    }
+
+    Heard heard() {
+        Histogram all = new Tally().latencyUs;
+        long fewest = Long.MAX_VALUE;
+        long wrong = 0;
+        long lagNs = 0;
+        for (Heard part : each(Crowd::heard)) {
+            all.add(part.latencyUs());
+            fewest = Math.min(fewest, part.fewest());
+            wrong += part.wrong();
+            lagNs = Math.max(lagNs, part.lagNs());
+        }
+        return new Heard(all, fewest, wrong, lagNs);
+    }
+
+    /** The listeners vanish without a word. */
+    @Override
+    public void close() {
+        sections.forEach(section -> section.swarm().close());
+    }
+
+    private void start(int number, int room) {
+        Section section = sections.get(number % sections.size());
+        Ear ear = new Ear(section.tally(), room, server);
+        String token = testbed.token(server + "-" + number, room, Claims.Access.LISTENER);
+        section.swarm().post(() -> {
+            section.ears().add(ear);
+            SwarmClient client = section.swarm().open();
+            client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));
+        });
+    }
+
+    private static Heard heard(Section section) {
+        return new Heard(
+                section.tally().latencyUs.copy(),
+                section.ears().stream().mapToLong(Ear::played).min().orElse(Long.MAX_VALUE),
+                section.tally().wrong,
+                section.swarm().takeWorstLagNs());
+    }
+
+    private <T> List<T> each(Function<Section, T> question) {
+        return sections.stream()
+                .map(section ->
+                        section.swarm().ask(() -> question.apply(section)).join())
+                .toList();
+    }
+}

@@ -1,0 +1,194 @@
+package com.stagecast.relay.drill.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.node.NodeMain;
+import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+
+/** Measures one real voice server behind real brokers and bridges, with every listener checked. */
+public final class FanOutBench {
+    private static final double HELD_SHARE = 0.999;
+    private static final double HELD_P99_MS = 100;
+
+    /** The server goes on sending to listeners who have vanished for at least this long, and a second more. */
+    private static final long SEND_ONLY_NS = Request.LEASE_MS * Timing.MS * 2 / 5;
+
+    private final Trial trial;
+    private final Testbed testbed;
+
+    private FanOutBench(Trial trial, Testbed testbed) {
+        this.trial = trial;
+        this.testbed = testbed;
+    }
+
+    /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
+    public static int run(Trial trial) throws IOException {
+        Jvm jvm = Jvm.LOADED
+                .with("-Xmx3g")
+                .running(FanOutBench.class)
+                .under(trial.loadCpus().pin())
+                .owned();
+        if (trial.veth()) {
+            boolean root = new UnixSystem().getUid() == 0;
+            jvm = jvm.under(root ? List.of("unshare", "--net") : List.of("unshare", "--net", "--map-root-user"));
+        }
+        Process process = jvm.builder(new ObjectMapper().writeValueAsString(trial))
+                .inheritIO()
+                .start();
+        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+        return process.onExit().join().exitValue();
+    }
+
+    public static void main(String[] args) {
+        NodeMain.exitWithOwner();
+        try {
+            runHere(new ObjectMapper().readValue(args[0], Trial.class));
+        } catch (IOException | UncheckedIOException e) {
+            System.err.println("stagecast bench: " + e.getMessage());
+            System.exit(1);
+        }
+        System.exit(0);
+    }
+
+    private static void runHere(Trial trial) throws IOException {
+        try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback();
+                Testbed testbed = new Testbed(trial, network)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(testbed)));
+            System.err.println("Starting the cluster...");
+            testbed.start();
+            System.out.print(new FanOutBench(trial, testbed).play());
+        }
+    }
+
+    private static void cleanUp(Testbed testbed) {
+        try {
+            testbed.close();
+        } catch (IOException e) {
+            System.err.println("stagecast bench: " + e.getMessage());
+        }
+    }
+
+    private String play() throws IOException {
+        int threads = Math.clamp(trial.listeners() / 1000, 1, trial.loadCpus().count());
+        try (Swarm casters = testbed.network().swarm("casters", false);
+                Crowd crowd = new Crowd(testbed, Testbed.SERVER, threads, trial.socketEach());
+                Crowd others = new Crowd(testbed, Testbed.OTHER_SERVER, trial.standbys() ? threads : 0, false)) {
+            for (int room = 0; room < trial.rooms(); room++) {
+                cast(casters, room);
+            }
+            System.err.println("Seating " + trial.listeners() + " listeners...");
+            crowd.join(trial.listeners(), trial.rooms());
+            if (trial.standbys()) {
+                testbed.startOtherServer();
+                others.join(trial.listeners(), trial.rooms());
+            }
+            System.err.println(
+                    "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
+            testbed.scrape(Testbed.SERVER);
+            Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
+            String report = measure(crowd);
+            return trial.sendOnly() ? measureSendingAlone(crowd, others) + report : report;
+        }
+    }
+
+    private void cast(Swarm casters, int room) {
+        String token = testbed.token("caster", room, Claims.Access.SPEAKER);
+        casters.post(() -> {
+            SwarmClient client = casters.open();
+            client.start(new Caster(client, testbed.relay(), token, room));
+        });
+    }
+
+    private String measure(Crowd crowd) throws IOException {
+        Scrape before = testbed.scrape(Testbed.SERVER);
+        long fromNs = System.nanoTime() + Timing.SECOND / 2;
+        long untilNs = fromNs + trial.seconds() * Timing.SECOND;
+        crowd.count(fromNs, untilNs);
+        Reading spent = spentBetween(fromNs, untilNs);
+        Testbed.sleepUntil(untilNs + Timing.MAX_AGE_NS);
+        Scrape after = testbed.scrape(Testbed.SERVER);
+        return report(crowd.heard(), spent, before, after);
+    }
+
+    private String report(Crowd.Heard heard, Reading spent, Scrape before, Scrape after) {
+        double frames = (double) trial.seconds() * Caster.FRAMES_PER_SECOND;
+        long deliveries = heard.latencyUs().getTotalCount();
+        double delivered = deliveries / (frames * trial.listeners());
+        double p99Ms = heard.latencyUs().getValueAtPercentile(99) / 1e3;
+        double coresBusyNs = (double) trial.serverCpus().count() * spent.timeNs() - spent.serverIdleNs();
+        return String.format(
+                        Locale.ROOT,
+                        "listeners=%d standbys=%.0f rooms=%d seconds=%d transport=%s network=%s%n",
+                        trial.listeners(),
+                        after.sum("standbys"),
+                        trial.rooms(),
+                        trial.seconds(),
+                        trial.xdp() ? "xdp" : "udp",
+                        trial.veth() ? "veth" : "loopback")
+                + String.format(
+                        Locale.ROOT,
+                        "delivered=%.5f delivered_worst_listener=%.4f wrong=%d p50_ms=%.1f max_ms=%.1f%n",
+                        delivered,
+                        heard.fewest() / frames,
+                        heard.wrong(),
+                        heard.latencyUs().getValueAtPercentile(50) / 1e3,
+                        heard.latencyUs().getMaxValue() / 1e3)
+                + String.format(
+                        Locale.ROOT,
+                        "server_cores=%.2f cores_busy_us_per_delivery=%.2f listener_cpu_us_per_delivery=%.2f listener_lag_ms=%d%n",
+                        (double) spent.serverNs() / spent.timeNs(),
+                        coresBusyNs / 1e3 / deliveries,
+                        spent.clientsNs() / 1e3 / (deliveries * (trial.standbys() ? 2 : 1)),
+                        heard.lagNs() / Timing.MS)
+                + String.format(
+                        Locale.ROOT,
+                        "broker_cpu_us_per_frame=%.1f bridge_cpu_us_per_frame=%.1f%n",
+                        spent.brokerNs() / 1e3 / (frames * trial.rooms()),
+                        spent.bridgeNs() / 1e3 / (frames * trial.rooms()))
+                + String.format(
+                        Locale.ROOT,
+                        "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
+                        delivered >= HELD_SHARE && p99Ms < HELD_P99_MS && heard.wrong() == 0,
+                        p99Ms,
+                        rise("deliveries_total", before, after) / rise("audio_datagrams_total", before, after),
+                        spent.serverNs() / 1e3 / deliveries);
+    }
+
+    /** Nothing arrives, so nothing can be checked, and this one figure goes by the server's own count. */
+    private String measureSendingAlone(Crowd crowd, Crowd others) throws IOException {
+        crowd.close();
+        others.close();
+        testbed.network().dropListenersDatagrams();
+        Testbed.sleepUntil(System.nanoTime() + Timing.SECOND); // until AF_XDP has looked the neighbour up again
+        long startNs = System.nanoTime();
+        Scrape before = testbed.scrape(Testbed.SERVER);
+        long fromNs = System.nanoTime();
+        Reading spent = spentBetween(fromNs, fromNs + SEND_ONLY_NS);
+        long endNs = System.nanoTime();
+        double sentPerNs = rise("deliveries_total", before, testbed.scrape(Testbed.SERVER)) / (endNs - startNs);
+        return String.format(
+                Locale.ROOT,
+                "send_only_cpu_us_per_frame=%.3f%n",
+                spent.serverNs() / 1e3 / (sentPerNs * spent.timeNs()));
+    }
+
+    private Reading spentBetween(long fromNs, long untilNs) throws IOException {
+        Testbed.sleepUntil(fromNs);
+        Reading start = Reading.take(testbed, trial.serverCpus());
+        Testbed.sleepUntil(untilNs);
+        return Reading.take(testbed, trial.serverCpus()).since(start);
+    }
+
+    private static double rise(String metric, Scrape before, Scrape after) {
+        return after.sum(metric) - before.sum(metric);
+    }
+}

@@ -1,0 +1,163 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A real one-cell cluster in a temporary folder, with one voice server on cores of its own. */
+final class Testbed implements AutoCloseable {
+    static final String SERVER = "voice";
+    static final String OTHER_SERVER = "other-voice";
+    static final String BROKER = "broker-a";
+    static final String BRIDGE = "bridge-a";
+
+    private static final String CELL = "cell";
+    private static final int NODES = 7;
+    private static final Duration READY_WITHIN = Duration.ofMinutes(2);
+
+    private final Trial trial;
+    private final Network network;
+    private final ClusterDir dir;
+    private final ClusterFile file;
+    private final LocalCluster nodes;
+    private final Minter minter;
+    private final Relay relay;
+
+    Testbed(Trial trial, Network network) throws IOException {
+        this.trial = trial;
+        this.network = network;
+        file = layOut(trial, network);
+        dir = ClusterDir.create(Files.createTempDirectory("stagecast-bench"), file);
+        nodes = new LocalCluster(dir);
+        minter = dir.minter();
+        relay = Relay.resolve(dir.relayUrl());
+    }
+
+    static void sleepUntil(long timeNs) {
+        for (long leftNs = timeNs - System.nanoTime(); leftNs > 0; leftNs = timeNs - System.nanoTime()) {
+            LockSupport.parkNanos(leftNs);
+        }
+    }
+
+    /** Starts all but the other voice server, and makes the rooms, each with a holder of the floor named "caster". */
+    void start() throws IOException {
+        Jvm measured = Jvm.LOADED.with(trial.serverOptions().toArray(String[]::new));
+        nodes.start(
+                SERVER,
+                measured.under(network.enterServer())
+                        .under(trial.serverCpus().pin())
+                        .owned());
+        for (String name : file.names()) {
+            if (!name.equals(SERVER) && !name.equals(OTHER_SERVER)) {
+                nodes.start(name, Jvm.LOADED.owned());
+            }
+        }
+        nodes.awaitReady(READY_WITHIN);
+        String admin = mint("bench", "", Claims.Access.ADMIN);
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
+            IntStream.range(0, trial.rooms())
+                    .parallel()
+                    .mapToObj(Testbed::roomName)
+                    .forEach(room -> {
+                        write(api, new Write.CreateRoom(room));
+                        write(api, new Write.GrantFloor(room, "caster"));
+                    });
+        }
+    }
+
+    void startOtherServer() throws IOException {
+        nodes.start(OTHER_SERVER, Jvm.LOADED.owned());
+        nodes.awaitReady(READY_WITHIN);
+    }
+
+    Network network() {
+        return network;
+    }
+
+    Relay relay() {
+        return relay;
+    }
+
+    String token(String participant, int room, Claims.Access access) {
+        return mint(participant, roomName(room), access);
+    }
+
+    long cpuNs(String node) {
+        return nodes.cpuTime(node).toNanos();
+    }
+
+    Scrape scrape(String node) {
+        return new Scrape(LocalCluster.probe(file.node(node), "/metrics"));
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        nodes.close();
+        if (Files.exists(dir.path())) {
+            try (Stream<Path> all = Files.walk(dir.path())) {
+                for (Path each : all.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(each);
+                }
+            }
+        }
+    }
+
+    private String mint(String participant, String room, Claims.Access access) {
+        long nowMs = System.currentTimeMillis();
+        return minter.mint(new Claims(
+                participant, room, access, nowMs, nowMs + Duration.ofDays(1).toMillis()));
+    }
+
+    private static String roomName(int room) {
+        return "room-" + room;
+    }
+
+    private static void write(ApiClient api, Write<?> write) {
+        if (api.call(write) instanceof Answer.Failed<?> failed) {
+            throw new UncheckedIOException(new IOException(write + " failed: " + failed.message()));
+        }
+    }
+
+    private static ClusterFile layOut(Trial trial, Network network) throws IOException {
+        InetAddress ip = network.nodesIp();
+        Layout layout = new Layout(FreePorts.forNodes(NODES), trial.listeners())
+                .add(SERVER, network.serverIp(), CELL, Lane.A, false, List.of(Role.VOICE))
+                .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
+                .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))
+                .add("broker-b", ip, "", Lane.B, false, List.of(Role.BROKER))
+                .add(BRIDGE, ip, CELL, Lane.A, false, List.of(Role.BRIDGE))
+                .add("bridge-b", ip, CELL, Lane.B, false, List.of(Role.BRIDGE));
+        if (trial.standbys()) {
+            layout.add(OTHER_SERVER, ip, CELL, Lane.A, false, List.of(Role.VOICE));
+        }
+        // The other server only supplies standbys, and bundles so as to leave the load's cores to the listeners.
+        VoiceTuning cheapest = new VoiceTuning(3, VoiceTuning.AUTO, "");
+        return new ClusterFile(layout.nodes().stream()
+                .map(node -> NodeConfig.of(node).with(node.name().equals(SERVER) ? trial.tuning() : cheapest))
+                .toList());
+    }
+}

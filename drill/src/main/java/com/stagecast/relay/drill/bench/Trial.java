@@ -1,0 +1,32 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.server.config.VoiceTuning;
+import java.util.List;
+
+/**
+ * One run of the fan-out benchmark.
+ *
+ * @param standbys whether a second server has as many listeners again, so that each stands by for the other's
+ * @param socketEach whether each listener has a socket, rather than only an address, of its own
+ * @param sendOnly whether to measure once more, with the far end of the veth pair dropping everything
+ * @param serverOptions for the measured server's JVM
+ */
+public record Trial(
+        int listeners,
+        int rooms,
+        int warmUpS,
+        int seconds,
+        Cpus serverCpus,
+        Cpus loadCpus,
+        int framesPerDatagram,
+        boolean xdp,
+        boolean veth,
+        boolean standbys,
+        boolean socketEach,
+        boolean sendOnly,
+        List<String> serverOptions) {
+
+    VoiceTuning tuning() {
+        return new VoiceTuning(framesPerDatagram, VoiceTuning.AUTO, xdp ? Network.SERVER_INTERFACE : "");
+    }
+}
