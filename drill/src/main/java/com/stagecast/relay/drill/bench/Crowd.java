@@ -52,7 +52,9 @@ final class Crowd implements AutoCloseable {
             }
             Testbed.sleepUntil(System.nanoTime() + 10 * Timing.MS);
             int before = hearing;
-            hearing = each(section -> section.tally().hearing).stream().mapToInt(Integer::intValue).sum();
+            hearing = each(section -> section.tally().hearing).stream()
+                    .mapToInt(Integer::intValue)
+                    .sum();
             progressNs = hearing > before ? System.nanoTime() : progressNs;
         }
     }
