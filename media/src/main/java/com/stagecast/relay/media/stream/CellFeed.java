@@ -20,12 +20,15 @@ public final class CellFeed {
 
     private static final long DEAD_AFTER_NS = LONGEST_QUIET_NS + 15 * Timing.MS;
 
+    private final java.util.Set<Long> rooms = new java.util.TreeSet<>();
+    private final Env env;
     private final Mesh mesh;
     private final Subscriber laneA;
     private final Subscriber laneB;
 
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
         this.mesh = mesh;
+        this.env = env;
         laneA = new Subscriber(env, mesh, Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), sink);
         laneB = new Subscriber(env, mesh, Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), sink);
         mesh.on(Topic.STREAM, (from, message) -> {
@@ -38,10 +41,11 @@ public final class CellFeed {
 
     public void want(long room) {
         laneA.want(room);
-        laneB.want(room);
+        rooms.add(room);
     }
 
     public void drop(long room) {
+        rooms.remove(room);
         laneA.drop(room);
         laneB.drop(room);
     }
@@ -60,7 +64,14 @@ public final class CellFeed {
     }
 
     public long onTick() {
-        return Math.min(laneA.onTick(), laneB.onTick());
+        for (long room : rooms) {
+            if (isAlive(room, Lane.A)) {
+                laneB.drop(room);
+            } else {
+                laneB.want(room);
+            }
+        }
+        return Math.min(env.nowNs() + 2 * Timing.MS, Math.min(laneA.onTick(), laneB.onTick()));
     }
 
     /** Rendezvous hashing, so that every server of the cell picks the same bridge and one copy crosses for each lane. */
