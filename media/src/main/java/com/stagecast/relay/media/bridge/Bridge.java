@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * and votes on the brokers' leases. It stores nothing, so a restarted bridge refills itself from its subscribers.
  */
 public final class Bridge implements Machine {
-    private static final long BROKER_DEAD_AFTER_NS = 40 * Timing.MS;
+    private static final long BROKER_DEAD_AFTER_NS = 450 * Timing.MS;
 
     /** Between regions, each direction is assumed to take at least a third of the best round trip, up to this. */
     private static final long MAX_ASSUMED_ONE_WAY_NS = 50 * Timing.MS;

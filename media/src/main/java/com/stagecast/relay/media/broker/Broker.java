@@ -28,7 +28,7 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
  * under a {@link Lease}, which bounds how stale that catalog can be.
  */
 public final class Broker implements Machine {
-    private static final long LONGEST_QUIET_NS = 25 * Timing.MS;
+    private static final long LONGEST_QUIET_NS = 100 * Timing.MS;
 
     private final Env env;
     private final Node self;

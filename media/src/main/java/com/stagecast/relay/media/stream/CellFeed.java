@@ -20,15 +20,12 @@ public final class CellFeed {
 
     private static final long DEAD_AFTER_NS = LONGEST_QUIET_NS + 15 * Timing.MS;
 
-    private final java.util.Set<Long> rooms = new java.util.TreeSet<>();
-    private final Env env;
     private final Mesh mesh;
     private final Subscriber laneA;
     private final Subscriber laneB;
 
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
         this.mesh = mesh;
-        this.env = env;
         laneA = new Subscriber(env, mesh, Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), sink);
         laneB = new Subscriber(env, mesh, Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), sink);
         mesh.on(Topic.STREAM, (from, message) -> {
@@ -41,11 +38,10 @@ public final class CellFeed {
 
     public void want(long room) {
         laneA.want(room);
-        rooms.add(room);
+        laneB.want(room);
     }
 
     public void drop(long room) {
-        rooms.remove(room);
         laneA.drop(room);
         laneB.drop(room);
     }
@@ -64,14 +60,7 @@ public final class CellFeed {
     }
 
     public long onTick() {
-        for (long room : rooms) {
-            if (isAlive(room, Lane.A)) {
-                laneB.drop(room);
-            } else {
-                laneB.want(room);
-            }
-        }
-        return Math.min(env.nowNs() + 2 * Timing.MS, Math.min(laneA.onTick(), laneB.onTick()));
+        return Math.min(laneA.onTick(), laneB.onTick());
     }
 
     /** Rendezvous hashing, so that every server of the cell picks the same bridge and one copy crosses for each lane. */

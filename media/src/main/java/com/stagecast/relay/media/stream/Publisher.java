@@ -28,7 +28,7 @@ public final class Publisher {
     static final long LEASE_NS = 4 * Timing.SECOND;
 
     private static final long SWEEP_INTERVAL_NS = 250 * Timing.MS;
-    private static final long PULSE_INTERVAL_NS = 20 * Timing.MS;
+    private static final long PULSE_INTERVAL_NS = 100 * Timing.MS;
 
     /** With more rooms than this, frames wait a moment for company. With fewer, there would seldom be any. */
     private static final int MANY_ROOMS = 32;
