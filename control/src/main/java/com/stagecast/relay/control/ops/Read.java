@@ -51,7 +51,7 @@ public sealed interface Read<A> extends Request<A> {
 
     record PresencePage(List<Presence> events, String cursor, boolean missed, List<String> silentCells) {}
 
-    /** Of a participant's events the one with the highest generation is true, and within a generation the leaving. */
+    /** Of a participant's events the one with the highest generation is true, and within a generation the later. */
     record Presence(String participant, long generation, boolean present, String cell) {}
 
     record Webhooks(List<Webhook> webhooks) {}

@@ -1,0 +1,231 @@
+package com.stagecast.relay.control.registry;
+
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.uplink.CellRecords;
+import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.control.uplink.Uplink;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A registry of one member, asking two room servers whose records the test sets. */
+class CellSurveyTest {
+    private static final List<Node> NODES = List.of(
+            node(1, Role.REGISTRY, "", Lane.A),
+            node(2, Role.DIRECTORY, "east", Lane.A),
+            node(3, Role.DIRECTORY, "west", Lane.A),
+            node(4, Role.BROKER, "", Lane.A),
+            node(5, Role.BROKER, "", Lane.B),
+            node(6, Role.BRIDGE, "east", Lane.A),
+            node(7, Role.VOICE, "east", Lane.A));
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final NodeContext member = context(NODES.getFirst());
+    private final Registry registry = new Registry(member, state -> new SoloLog(member.env(), state));
+    private final RoomServer east = new RoomServer(NODES.get(1));
+    private final RoomServer west = new RoomServer(NODES.get(2));
+    private long room;
+
+    @BeforeEach
+    void start() {
+        ((SimProcess) member.env()).run(registry);
+        world.runFor(2 * SECOND);
+        room = ok(new Write.CreateRoom("final")).id();
+    }
+
+    @Test
+    void pagesThroughEveryCellsListenersOnceEachThroughLoss() {
+        List<String> names =
+                IntStream.range(1000, 1500).mapToObj(n -> n + "é".repeat(60)).toList();
+        names.forEach(name -> (name.hashCode() % 3 == 0 ? east : west).seat(name, 1, "server"));
+        east.seat(names.getFirst(), 2, "server");
+        world.setNetwork((_, _, _, arrive) -> {
+            if (world.random().nextInt(100) > 0) {
+                arrive.accept(world.random().nextLong(100_000));
+            }
+        });
+
+        List<Read.Listener> listed = new ArrayList<>();
+        String after = "";
+        do {
+            Read.ListenerPage page = ok(new Read.ListListeners("final", after, 200));
+            listed.addAll(page.listeners());
+            after = page.next();
+        } while (!after.isEmpty());
+
+        assertThat(listed).extracting(Read.Listener::participant).isEqualTo(names);
+        assertThat(listed.getFirst().cell()).isEqualTo("east");
+    }
+
+    @Test
+    void prefersAClaimedAssignmentAndThenTheHigherGeneration() {
+        east.seat("ann", 5, "east-1");
+        west.seat("ann", 6, "west-1");
+        east.seat("bob", 5, "east-1");
+        west.seat("bob", 6, "");
+
+        assertThat(ok(new Read.GetAssignment("final", "ann")).cell()).isEqualTo("west");
+        assertThat(ok(new Read.GetAssignment("final", "bob")).cell()).isEqualTo("east");
+        assertThat(ok(new Read.GetAssignment("final", "cat")).cell()).isEmpty();
+    }
+
+    @Test
+    void followsPresenceInBothCellsFromOneCursor() {
+        east.uplink.presence().record(1, new PresenceLog.Event(room, "early", 1, true));
+        String cursor = ok(new Read.ListPresence("final", "")).cursor();
+        east.uplink.presence().record(2, new PresenceLog.Event(room, "ann", 1, false));
+        west.uplink.presence().record(1, new PresenceLog.Event(room, "ann", 2, true));
+
+        Read.PresencePage page = ok(new Read.ListPresence("final", cursor));
+
+        assertThat(page.events())
+                .containsExactly(new Read.Presence("ann", 1, false, "east"), new Read.Presence("ann", 2, true, "west"));
+        assertThat(ok(new Read.ListPresence("final", page.cursor())).events()).isEmpty();
+    }
+
+    @Test
+    void leavesOutOnlyACellThatBabbles() {
+        east.seat("ann", 1, "server");
+        west.mesh.on(Topic.CELL, (from, question) -> {
+            long nonce = question.u64();
+            for (int i = 0; i < 200; i++) {
+                byte[] noise = new byte[world.random().nextInt(40)];
+                world.random().nextBytes(noise);
+                from.send(new Writer().choice(Topic.CELL).u64(nonce).raw(noise));
+                from.send(new Writer().choice(Topic.FENCE).raw(noise));
+                from.send(new Writer().choice(Topic.PROPOSAL).raw(noise));
+            }
+        });
+
+        Read.ListenerPage page = ok(new Read.ListListeners("final", "", 10));
+
+        assertThat(page.listeners()).extracting(Read.Listener::participant).containsExactly("ann");
+        assertThat(page.silentCells()).containsExactly("west");
+        assertThat(registry.catalog().version()).isEqualTo(room);
+    }
+
+    @Test
+    void takesNoCellsWordAboutAnothersNodes() {
+        west.servers.add(new CellRecords.Server("node-7", 99, true));
+        west.mesh.links(Role.REGISTRY).getFirst().send(new FenceMessage.Progress("node-6", 99).write(new Writer()));
+
+        List<ClusterInfo.NodeInfo> nodes = ok(new Read.GetCluster()).nodes().subList(5, 7);
+
+        assertThat(nodes).allMatch(node -> node.health() == ClusterInfo.Health.DOWN && node.listeners() == 0);
+    }
+
+    private <A> A ok(Request<A> request) {
+        List<Answer<A>> answers = new ArrayList<>();
+        member.env().post(() -> registry.call("", request, answers::add));
+        world.runUntil(() -> !answers.isEmpty(), 5 * SECOND);
+        return ((Answer.Ok<A>) answers.getFirst()).value();
+    }
+
+    private NodeContext context(Node node) {
+        Provision keys = Provision.of(clusterKey, node);
+        Env env = world.spawn(node.addressOf(node.roles().getFirst()));
+        return new NodeContext(env, node, keys.identity(), keys.cellKey(), keys.coreKey(), NODES, (_, _) -> null);
+    }
+
+    private static Node node(int number, Role role, String cell, Lane lane) {
+        return new Node(
+                "node-" + number,
+                List.of(role),
+                cell,
+                lane,
+                false,
+                "",
+                "m" + number,
+                Address.ipv4(number, 7000),
+                10,
+                0);
+    }
+
+    private final class RoomServer implements CellRecords {
+        final NavigableMap<String, Seat> seats = new TreeMap<>();
+        final List<Server> servers = new ArrayList<>();
+        final Mesh mesh;
+        final Uplink uplink;
+
+        RoomServer(Node node) {
+            NodeContext context = context(node);
+            mesh = ((SimProcess) context.env()).run(new Mesh(context, Role.DIRECTORY));
+            uplink = new Uplink(context, mesh, this);
+        }
+
+        void seat(String participant, long generation, String server) {
+            seats.put(participant, new Seat(participant, generation, server));
+        }
+
+        @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
+        public long count(long roomId) {
+            return seats.size();
+        }
+
+        @Override
+        public List<Server> servers() {
+            return servers;
+        }
+
+        @Override
+        public List<Seat> listeners(long roomId, String after, int limit) {
+            return seats.tailMap(after, false).values().stream().limit(limit).toList();
+        }
+
+        @Override
+        public void assignment(long roomId, String participant, Consumer<Seat> done) {
+            done.accept(seats.get(participant));
+        }
+    }
+
+    private record SoloLog(Env env, ReplicatedState state) implements ReplicatedLog {
+        @Override
+        public void submit(byte[] command, Consumer<Outcome> done) {
+            env.post(() -> done.accept(new Outcome.Applied(state.apply(command))));
+        }
+
+        @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
+        public String leader() {
+            return "node-1";
+        }
+    }
+}

@@ -1,0 +1,303 @@
+package com.stagecast.relay.control.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomInfo.Handoff;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.World;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RegistryStateTest {
+    private static final List<Node> NODES = List.of(
+            node("registry", Role.REGISTRY, "", Lane.A, "eu"),
+            node("a-eu", Role.BROKER, "", Lane.A, "eu"),
+            node("a-us", Role.BROKER, "", Lane.A, "us"),
+            node("b-eu", Role.BROKER, "", Lane.B, "eu"),
+            node("b-us", Role.BROKER, "", Lane.B, "us"),
+            node("east-a", Role.BRIDGE, "east", Lane.A, "us"),
+            node("west-a", Role.BRIDGE, "west", Lane.A, "us"));
+
+    private final List<Result> results = new ArrayList<>();
+    private RegistryState state = empty();
+    private long calls;
+
+    @BeforeEach
+    void seed() {
+        apply(new Command.Seed(FirstCatalog.of(NODES)));
+    }
+
+    @Test
+    void appliesARetryOnceAcrossASnapshot() throws IOException {
+        write(new Write.CreateRoom("final"));
+        Command.Call toAnn = call(new Write.GrantFloor("final", "ann"));
+        Command.Call refused = call(new Write.EndRoom("semi"));
+        apply(toAnn, refused);
+        List<Result> first = List.copyOf(results.subList(1, 3));
+        write(new Write.GrantFloor("final", "bob"));
+        write(new Write.CreateRoom("semi"));
+        state = restored(bytesOf(state.snapshot()));
+        long version = state.catalog().version();
+
+        apply(toAnn, refused);
+
+        assertThat(results).endsWith(first.getFirst(), first.getLast());
+        assertThat(state.catalog().version()).isEqualTo(version);
+    }
+
+    @Test
+    void keepsASnapshotAsItWasWhileCommandsGoOn() throws IOException {
+        ReplicatedState.Snapshot snapshot = state.snapshot();
+        byte[] before = bytesOf(snapshot);
+
+        state.apply(everyCommand());
+
+        assertThat(bytesOf(snapshot)).isEqualTo(before);
+    }
+
+    @Test
+    void spreadsRoomsOverSlotsAndKeepsThemInTheirRegion() {
+        for (int i = 0; i < 10; i++) {
+            write(new Write.CreateRoom("any-" + i));
+            write(new Write.CreateRoom("any-too-" + i));
+        }
+        assertThat(state.catalog().slots()).allMatch(slot -> state.placement().rooms(slot) == 10);
+
+        for (int i = 0; i < 5; i++) {
+            Room room =
+                    ((Result.RoomIs) write(new Write.CreateRoom("us-" + i, List.of(), Handoff.BARRIER, "us"))).room();
+            assertThat(state.catalog().broker(room, Lane.A).region()).isEqualTo("us");
+            assertThat(state.catalog().broker(room, Lane.B).region()).isEqualTo("us");
+        }
+    }
+
+    @Test
+    void fillsNoSlotWhileItsDeposedBrokerMayBeHeard() {
+        apply(new Command.Depose(1, 1), new Command.Fill(1, 2, "a-us"));
+        assertThat(state.catalog().slot(1)).isEqualTo(new Slot(1, Lane.A, "", 2, "a-eu"));
+
+        apply(
+                new Command.Pass(2),
+                new Command.Fill(1, 2, "b-us"),
+                new Command.Fill(1, 2, "a-us"),
+                new Command.Depose(1, 1));
+
+        assertThat(state.catalog().slot(1)).isEqualTo(new Slot(1, Lane.A, "a-us", 4, ""));
+    }
+
+    @Test
+    void doesNotLetALatePassOpenALaterBarrier() {
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "ann"));
+        long fence = ((Result.RoomIs) write(new Write.GrantFloor("final", "bob")))
+                .room()
+                .floor()
+                .grant();
+        apply(new Command.Pass(fence));
+        write(new Write.GrantFloor("final", "ann"));
+
+        apply(new Command.Pass(fence));
+
+        assertThat(state.catalog().room("final").floor().pending()).isTrue();
+    }
+
+    @Test
+    void refusesToRemoveWhatTheClusterNeeds() {
+        write(new Write.CreateRoom("final", List.of("east"), Handoff.BARRIER, ""));
+        assertThat(problem(new Write.RemoveCell("east"))).isEqualTo(Problem.CONFLICT);
+
+        write(new Write.RemoveCell("west"));
+        apply(new Command.Retire(Lane.A, state.formerVoters().getFirst().until()));
+
+        assertThat(problem(new Write.RemoveNode("east-a"))).isEqualTo(Problem.CONFLICT);
+        assertThat(problem(new Write.PutNode(node("east-a", Role.BRIDGE, "east", Lane.B, "us"))))
+                .isEqualTo(Problem.CONFLICT);
+    }
+
+    @Test
+    void movesPastEverythingThatALostLogCanHaveHandedOut() {
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "ann"));
+        long wallMs = 1_800_000_000_000L;
+
+        state.onRecovered(wallMs);
+
+        Floor floor = state.catalog().room("final").floor();
+        assertThat(floor).isEqualTo(new Floor(floor.grant(), "ann", true));
+        assertThat(floor.grant()).isBetween(wallMs * 1000, 1L << 53);
+        assertThat(state.catalog().slots()).allMatch(slot -> slot.epoch() > wallMs * 1000);
+        assertThat(state.events().after("", 3, 10).missed()).isTrue();
+    }
+
+    @Test
+    void tellsAReaderWhoHasFallenBehindTheEventsThatAreKept() {
+        EventLog events = new EventLog();
+        for (long id = 1; id <= EventLog.KEPT + 5; id++) {
+            events.add(new Event(id, Event.Type.ROOM_CREATED, 0, "room", id, "", 0));
+        }
+
+        assertThat(events.after("", 4, 1).missed()).isTrue();
+        assertThat(events.after("", 5, 1).missed()).isFalse();
+        assertThat(events.after("", 4, 1).next()).isEqualTo(6);
+    }
+
+    /** If this fails, data on disk has changed meaning: raise {@link Command#FORMAT}, and go on reading these files. */
+    @Test
+    void readsAndWritesTheStoredFormat() throws IOException {
+        byte[] entry = everyCommand();
+        state = empty();
+        state.apply(entry);
+
+        assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
+        assertThat(bytesOf(state.snapshot())).isEqualTo(fixture("snapshot-1.bin"));
+        assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(fixture("snapshot-1.bin"));
+        assertThat(restored(fixture("snapshot-1.bin"))
+                        .catalog()
+                        .room("finale é")
+                        .floor())
+                .isEqualTo(new Floor(5, "bob", true));
+    }
+
+    @Test
+    void namesAFormatThatItCannotRead() {
+        assertThatThrownBy(() -> restored(new byte[] {2}))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("format 2");
+        assertThatThrownBy(() -> state.apply(new byte[] {2})).hasMessageContaining("format 2");
+    }
+
+    @Test
+    void readsDamagedCommandsAsMalformedOrAsOtherCommands() {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] whole = everyCommand();
+        int malformed = 0;
+        for (int round = 0; round < 5000; round++) {
+            byte[] damaged = whole.clone();
+            damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+            try {
+                assertThat(Command.fromLogEntry(damaged)).isNotNull();
+            } catch (MalformedException e) {
+                malformed++;
+            }
+        }
+        assertThat(malformed).isPositive();
+    }
+
+    private byte[] everyCommand() {
+        return Command.toLogEntry(List.of(
+                new Command.Seed(FirstCatalog.of(NODES)),
+                new Command.Mark(7),
+                call(new Write.CreateRoom("finale é", List.of("east"), Handoff.FAST, "us")),
+                call(new Write.AssignCells("finale é", List.of("east", "west"))),
+                call(new Write.GrantFloor("finale é", "ann", 0)),
+                call(new Write.GrantFloor("finale é", "bob")),
+                call(new Write.RevokeFloor("finale é", 1)),
+                call(new Write.RemoveParticipant("finale é", "eve")),
+                call(new Write.EndRoom("none")),
+                call(new Write.PutNode(node("north-a", Role.BRIDGE, "north", Lane.A, "us"))),
+                call(new Write.PutCell("south", 5)),
+                call(new Write.RemoveCell("south")),
+                call(new Write.RemoveNode("b-eu")),
+                call(new Write.Drain(Write.Target.CELL, "east", 1000)),
+                call(new Write.CancelDrain(Write.Target.NODE, "a-eu")),
+                call(new Write.PutWebhook("backend", "https://backend.example/hook")),
+                call(new Write.RemoveWebhook("none")),
+                new Command.Enlist("north-a"),
+                new Command.Retire(Lane.B, 1),
+                new Command.Depose(1, 1),
+                new Command.Pass(1),
+                new Command.Fill(1, 1, "a-us"),
+                new Command.Delivered("backend", 99)));
+    }
+
+    private Command.Call call(Write<?> write) {
+        calls++;
+        return new Command.Call(calls, new UUID(0, calls), 1_800_000_000_000L, write);
+    }
+
+    private Result write(Write<?> write) {
+        apply(call(write));
+        return results.getLast();
+    }
+
+    private Problem problem(Write<?> write) {
+        return ((Result.Refused) write(write)).problem();
+    }
+
+    private void apply(Command... commands) {
+        state.apply(Command.toLogEntry(List.of(commands)));
+    }
+
+    private RegistryState restored(byte[] snapshot) throws IOException {
+        RegistryState copy = empty();
+        copy.restore(new ByteArrayInputStream(snapshot));
+        return copy;
+    }
+
+    private RegistryState empty() {
+        World world = new World(1);
+        Node self = NODES.getFirst();
+        Provision keys = Provision.of(SigningKey.generate(world.random()), self);
+        NodeContext context = new NodeContext(
+                world.spawn(self.address()),
+                self,
+                keys.identity(),
+                keys.cellKey(),
+                keys.coreKey(),
+                NODES,
+                (_, _) -> null);
+        Mesh mesh = new Mesh(context, Role.REGISTRY);
+        return new RegistryState(mesh.catalog(), mesh.feed(), new RegistryState.Observer() {
+            @Override
+            public void onMark(long nonce) {}
+
+            @Override
+            public void onResult(long nonce, Result result) {
+                results.add(result);
+            }
+
+            @Override
+            public void onApplied() {}
+        });
+    }
+
+    private static byte[] bytesOf(ReplicatedState.Snapshot snapshot) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        snapshot.writeTo(out);
+        return out.toByteArray();
+    }
+
+    private static byte[] fixture(String name) throws IOException {
+        try (InputStream in = RegistryStateTest.class.getResourceAsStream("/registry/" + name)) {
+            return in.readAllBytes();
+        }
+    }
+
+    private static Node node(String name, Role role, String cell, Lane lane, String region) {
+        return new Node(name, List.of(role), cell, lane, false, region, name, Address.ipv4(0x7f000001, 7000), 0, 0);
+    }
+}
