@@ -13,6 +13,7 @@ import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
 import com.stagecast.relay.cli.cluster.UpCommand;
+import com.stagecast.relay.cli.drill.DemoCommand;
 import com.stagecast.relay.cli.drill.DrillCommand;
 import com.stagecast.relay.cli.records.RecordsCommand;
 import java.io.IOException;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             DrillCommand.class,
             UpCommand.class,
             DownCommand.class,

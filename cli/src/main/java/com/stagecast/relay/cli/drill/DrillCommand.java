@@ -1,10 +1,12 @@
 package com.stagecast.relay.cli.drill;
 
+import com.stagecast.relay.cli.cluster.DirOption;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.Rig;
+import com.stagecast.relay.drill.rig.real.DeployedRig;
 import com.stagecast.relay.drill.rig.real.Disks;
 import com.stagecast.relay.drill.rig.real.LocalRig;
 import com.stagecast.relay.drill.rig.sim.SimRig;
@@ -43,8 +45,23 @@ public final class DrillCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "Use this seed instead of the scenario's.")
     private @Nullable Long seed;
 
+    @Option(
+            names = "--against",
+            paramLabel = "URL",
+            description = "Play against the running cluster with this stagecast:// URL, whose keys are in --dir."
+                    + " No fault touches its nodes.")
+    private @Nullable String against;
+
+    @Mixin
+    private DirOption cluster = new DirOption();
+
     @Mixin
     private ReportOptions output = new ReportOptions();
+
+    /** Starts a cluster of real processes in a folder. */
+    interface Launcher {
+        Rig start(Scenario scenario, Path folder) throws IOException;
+    }
 
     @Override
     public Integer call() throws IOException {
@@ -54,8 +71,17 @@ public final class DrillCommand implements Callable<Integer> {
         Scenario written = Scenario.read(file);
         Scenario scenario = seed == null ? written : written.withSeed(seed);
         output.check();
+        if (against != null) {
+            if (simulated) {
+                throw new IllegalArgumentException("--sim and --against exclude each other");
+            }
+            try (Rig rig = DeployedRig.connect(scenario, against, cluster.dir())) {
+                return output.publish(play(scenario, rig));
+            }
+        }
         if (!simulated) {
-            return output.publish(playForReal(scenario));
+            System.out.println("Starting the cluster...");
+            return output.publish(playForReal(scenario, LocalRig::start));
         }
         try (Rig rig = new SimRig(scenario.scale(), scenario.seed())) {
             return output.publish(play(scenario, rig));
@@ -63,10 +89,10 @@ public final class DrillCommand implements Callable<Integer> {
     }
 
     /** The nodes' logs and data are kept unless the drill passes. */
-    static Report playForReal(Scenario scenario) throws IOException {
+    static Report playForReal(Scenario scenario, Launcher launcher) throws IOException {
         Path folder = Files.createTempDirectory("stagecast-drill-");
         Report report;
-        try (Rig rig = LocalRig.start(scenario, folder)) {
+        try (Rig rig = launcher.start(scenario, folder)) {
             report = play(scenario, rig);
         }
         if (report.verdict() == Verdict.PASSED) {

@@ -28,6 +28,11 @@ final class ReportOptions {
     /** Returns the exit status. */
     int publish(Report report) throws IOException {
         Reports.print(report, System.out);
+        return save(report);
+    }
+
+    /** The same without the terminal. */
+    int save(Report report) throws IOException {
         if (json != null) {
             Reports.writeJson(report, json);
         }

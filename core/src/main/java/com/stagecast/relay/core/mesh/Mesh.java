@@ -48,6 +48,7 @@ public final class Mesh implements Machine {
     private final Long2ObjectMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
     private @Nullable Guests guests;
+    private Map<String, Node> peers = Map.of();
     private boolean nodesChanged = true;
     private long pingAtNs;
 
@@ -201,7 +202,8 @@ public final class Mesh implements Machine {
         doorway.expire();
         if (nodesChanged) {
             nodesChanged = false;
-            for (Node node : catalog().nodes()) {
+            peers = knownNodes();
+            for (Node node : peers.values()) {
                 dialedRoles.stream()
                         .filter(each -> Topology.dials(context.self(), role, node, each))
                         .forEach(each -> add(new Peer(node.name(), each, true), node.cell()));
@@ -211,7 +213,7 @@ public final class Mesh implements Machine {
                 .removeIf(call -> (call.link().isUp() && call.dialer().session() == null)
                         || now - call.dialer().startedNs() > DIAL_FOR_NS);
         for (Link link : new ArrayList<>(links.values())) {
-            Node node = catalog().node(link.node());
+            Node node = peers.get(link.node());
             if (link.isDialed() ? node == null : link.silentNs() > FORGET_AFTER_NS) {
                 drop(link);
                 continue;
@@ -225,6 +227,21 @@ public final class Mesh implements Machine {
         env.counters()
                 .get("links_up")
                 .set(links.values().stream().filter(Link::isUp).count());
+    }
+
+    /** A catalog from before a cell was added names nobody who could bring a newer one. Then the seeds still count. */
+    private Map<String, Node> knownNodes() {
+        Map<String, Node> known = new LinkedHashMap<>();
+        catalog().nodes().forEach(node -> known.put(node.name(), node));
+        if (role != Role.REGISTRY && known.values().stream().noneMatch(this::isCatalogSource)) {
+            context.seeds().forEach(seed -> known.putIfAbsent(seed.name(), seed));
+        }
+        return known;
+    }
+
+    private boolean isCatalogSource(Node node) {
+        return node.roles().stream()
+                .anyMatch(each -> Topology.follows(role, each) && Topology.dials(context.self(), role, node, each));
     }
 
     private void drop(Link link) {

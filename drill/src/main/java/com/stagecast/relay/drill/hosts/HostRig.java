@@ -24,9 +24,6 @@ import java.util.stream.IntStream;
 
 /** One host's part of a drill. It knows the whole cluster, and runs and harms only its own nodes. */
 final class HostRig extends RealRig implements Share {
-    /** Each client holds a socket, and a process may hold only so many. */
-    private static final int GHOSTS_PER_SHARD = 100;
-
     private static final long LOOK_EVERY_NS = 250 * Timing.MS;
 
     private final Plan plan;
@@ -55,7 +52,7 @@ final class HostRig extends RealRig implements Share {
                 ? 1
                 : Math.max(1, self.takes(Duty.VOICE) ? self.cores() / 2 : self.cores() * 3 / 4);
         for (int i = 1; i <= threads; i++) {
-            add(new SwarmShard(Swarm.onPorts("clients-" + i, ip), this, GHOSTS_PER_SHARD, this::steer));
+            add(new SwarmShard(Swarm.onPorts("clients-" + i, ip), this, SwarmShard.GHOSTS_ON_PORTS, this::steer));
         }
         injector().copyDisks();
         lookAtLocalServers();

@@ -3,8 +3,9 @@ package com.stagecast.relay.drill.judge;
 import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -48,8 +49,12 @@ public record Report(
         if (Double.isNaN(value)) {
             return "not measured";
         }
-        int decimals =
-                value == Math.rint(value) || value >= 1000 ? 0 : value >= 10 ? 1 : value > 0.99 && value < 1 ? 6 : 3;
-        return String.format(Locale.ROOT, "%." + decimals + "f", value);
+        // A share is told by its nines, and is rounded down so that a loss never shows as none.
+        boolean nines = value > 0.99 && value < 1;
+        int decimals = value >= 1000 ? 0 : value >= 10 ? 1 : nines ? 6 : 3;
+        return BigDecimal.valueOf(value)
+                .setScale(decimals, nines ? RoundingMode.DOWN : RoundingMode.HALF_UP)
+                .stripTrailingZeros()
+                .toPlainString();
     }
 }

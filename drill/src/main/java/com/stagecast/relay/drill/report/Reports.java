@@ -12,7 +12,12 @@ public final class Reports {
 
     /** For a terminal: every measured value beside its limit, and then the verdict. */
     public static void print(Report report, PrintStream out) {
-        out.print(Text.of(report));
+        out.print(Text.byKey(report));
+    }
+
+    /** For a terminal: each promise with its measured values, and then the verdict. */
+    public static void printPromises(Report report, PrintStream out) {
+        out.print(Text.byPromise(report));
     }
 
     public static void writeJson(Report report, Path file) throws IOException {

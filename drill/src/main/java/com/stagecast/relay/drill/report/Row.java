@@ -26,7 +26,7 @@ record Row(String key, String value, String limit, String goal, boolean broken) 
                         .toList());
     }
 
-    private static Row of(Report report, Key key) {
+    static Row of(Report report, Key key) {
         double value = report.value(key);
         Double limit = report.scenario().limits().get(key);
         return new Row(

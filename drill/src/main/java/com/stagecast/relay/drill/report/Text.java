@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.report;
 
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
+import com.stagecast.relay.drill.scenario.Key;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -13,30 +14,42 @@ final class Text {
 
     private Text() {}
 
-    static String of(Report report) {
+    static String byKey(Report report) {
         Text text = new Text();
         text.line("");
         text.line(COLUMNS.formatted(
                 "", "measured", "limit", report.scenario().goal().isEmpty() ? "" : "goal"));
         Row.of(report).forEach(row -> text.line(COLUMNS.formatted(row.key(), row.value(), row.limit(), row.goal())));
+        return text.conclude(report);
+    }
+
+    static String byPromise(Report report) {
+        Text text = new Text();
         text.line("");
+        Promises.of(report).forEach(text::line);
+        return text.conclude(report);
+    }
+
+    private String conclude(Report report) {
+        line("");
         for (Report.Aftermath aftermath : report.incidents()) {
-            text.line("%6.1f s  %s -> %s"
-                    .formatted(aftermath.incident().startNs() / 1e9, aftermath.incident(), Row.near(aftermath)));
+            String near = aftermath.values().isEmpty() ? "" : " -> " + Row.near(aftermath);
+            line("%6.1f s  %s%s".formatted(aftermath.incident().startNs() / 1e9, aftermath.incident(), near));
         }
-        text.line("%s listeners had their own datagrams, and %s of them crossed a network hop."
+        line("%s frames were played and checked. %s listeners had their own datagrams; %s crossed a network hop."
                 .formatted(
+                        Report.show(report.value(Key.DELIVERIES)),
                         Report.show(report.details().getOrDefault("listeners_with_own_datagrams", 0.0)),
                         Report.show(report.details().getOrDefault("listeners_across_a_network_hop", 0.0))));
         if (report.verdict() != Verdict.PASSED) {
-            text.explain(report);
+            explain(report);
         }
-        text.line("%s: %s with seed %d"
+        line("%s: %s with seed %d"
                 .formatted(
                         report.verdict(),
                         report.scenario().name(),
                         report.scenario().seed()));
-        return text.out.toString();
+        return out.toString();
     }
 
     private void explain(Report report) {

@@ -51,6 +51,15 @@ public final class Layout {
         }
     }
 
+    /** Nodes that were laid out elsewhere, to which none can be added. */
+    public Layout(Scale scale, List<Node> given) {
+        this.scale = scale;
+        nodes = List.copyOf(given);
+        placement = (_, _, _, _) -> {
+            throw new IllegalStateException("this cluster cannot grow");
+        };
+    }
+
     public Scale scale() {
         return scale;
     }

@@ -87,6 +87,13 @@ class PlayerTest {
     }
 
     @Test
+    void anAddedCellServesListeners() {
+        Report report = play(SMALL + "[[events]]\nat_s = 2\ndo = 'add_cell'\nserving_within_s = 5");
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.details().get("new_cell_serving_s")).isPositive();
+    }
+
+    @Test
     void voidsARunWithAFaultThatItCannotProduce() {
         assertThat(play(SMALL + fault("disk_loss", "speaker", "random")).verdict())
                 .isEqualTo(Verdict.VOID);

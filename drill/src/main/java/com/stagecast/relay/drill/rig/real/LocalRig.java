@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.rig.real;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
@@ -32,7 +33,19 @@ public final class LocalRig extends RealRig {
 
     /** Starts the scenario's cluster in an empty folder, and returns when it is ready. Call it on the director. */
     public static LocalRig start(Scenario scenario, Path folder) throws IOException {
-        Layout layout = layout(scenario);
+        return start(scenario, layout(scenario), folder);
+    }
+
+    /** The same with several roles in each process, for a small machine. A fault then takes all roles of its victim. */
+    public static LocalRig startCompact(Scenario scenario, Path folder) throws IOException {
+        Scale scale = scenario.scale();
+        int processes = 3 + scale.cells() * scale.voiceServersPerCell();
+        List<Node> nodes = com.stagecast.relay.server.config.Layout.compact(
+                scale.cells(), scale.voiceServersPerCell(), scale.seatsPerServer(), FreePorts.forNodes(processes));
+        return start(scenario, new Layout(scale, nodes), folder);
+    }
+
+    private static LocalRig start(Scenario scenario, Layout layout, Path folder) throws IOException {
         ClusterDir dir = new ClusterDir(folder.toAbsolutePath());
         ProcessFleet fleet = new ProcessFleet(scenario, layout, new Alone(dir));
         Director director = new Director();
@@ -75,11 +88,16 @@ public final class LocalRig extends RealRig {
         }
     }
 
-    private void addShards(Scenario scenario, Director director) throws IOException {
+    /** How many threads of this machine carry a scenario's clients. */
+    static int shardsFor(Scenario scenario) {
         long listeners =
                 scenario.rooms().stream().mapToLong(RoomGroup::listeners).sum();
         int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-        for (int i = Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most); i > 0; i--) {
+        return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most);
+    }
+
+    private void addShards(Scenario scenario, Director director) throws IOException {
+        for (int i = shardsFor(scenario); i > 0; i--) {
             add(new SwarmShard(
                     Swarm.onLoopback("clients-" + i), director, Integer.MAX_VALUE, UnaryOperator.identity()));
         }

@@ -103,7 +103,7 @@ public abstract class RealRig extends ClusterRig {
         fleet.close();
     }
 
-    private static String mint(Minter minter, String participant, String room, Claims.Access access) {
+    static String mint(Minter minter, String participant, String room, Claims.Access access) {
         long nowMs = System.currentTimeMillis();
         return minter.mint(new Claims(participant, room, access, nowMs, nowMs + TimeUnit.DAYS.toMillis(1)));
     }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A thread of simulated clients with real sockets. */
 public final class SwarmShard implements Shard, AutoCloseable {
+    /** The most ghosts where each client holds a socket, since a process may hold only so many. */
+    public static final int GHOSTS_ON_PORTS = 100;
+
     /** A burst of tasks gives way to the sockets this often, so that those who already listen do not fall behind. */
     private static final long TASKS_FOR_NS = 2 * Timing.MS;
 
