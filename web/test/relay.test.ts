@@ -67,7 +67,7 @@ test("a stock player plays on from the standby when its server is killed", async
   await sleep(10_000); // long enough for the browser to give up on the dead address
   const concealedMs = (await page.evaluate(() => probe.stockStats())).concealedMs - before.concealedMs;
 
-  t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed`);
+  t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
   assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
   await studio.hears(page, "ana");
   assert.deepEqual(await page.evaluate(() => probe.states), ["connecting", "connected"]);

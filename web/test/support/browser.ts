@@ -7,7 +7,7 @@ import { type Browser, chromium } from "playwright-core";
 import { WEB } from "./cluster.js";
 
 /** The policy with which an organisation keeps WebRTC off UDP. */
-export const NO_UDP = "--force-webrtc-ip-handling-policy=disable_non_proxied_udp";
+export const NO_UDP = "--webrtc-ip-handling-policy=disable_non_proxied_udp";
 
 /** Starts Chromium with a sound file as its microphone. It talks to this machine only. */
 export function launch(microphoneFile: string, ...flags: string[]): Promise<Browser> {

@@ -37,10 +37,11 @@ export class Probe {
     return response.headers.get("Location") ?? "";
   }
 
-  async stockStats(): Promise<{ packets: number; lost: number; concealedMs: number }> {
+  async stockStats(): Promise<{ lost: number; concealedMs: number; bufferMs: number }> {
     const reports = [...((await this.#peer?.getStats())?.values() ?? [])];
     const audio = reports.find((report) => report.type === "inbound-rtp") ?? {};
-    return { packets: audio.packetsReceived ?? 0, lost: audio.packetsLost, concealedMs: audio.concealedSamples / 48 };
+    const bufferMs = (1000 * audio.jitterBufferDelay) / audio.jitterBufferEmittedCount;
+    return { lost: audio.packetsLost, concealedMs: audio.concealedSamples / 48, bufferMs };
   }
 
   listen(options: Options): void {

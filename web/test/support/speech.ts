@@ -39,7 +39,9 @@ export class Speech {
   }
 
   #send(...output: string[]): ChildProcess {
-    const input = ["-v", "error", "-re", "-stream_loop", "-1", "-i", this.file, "-t", "300"];
+    // Read 20 ms at a time, as from a microphone. In bursts, the player would build a deep buffer that hides gaps.
+    const live = ["-re", "-readrate_initial_burst", "0.001", "-max_size", "1920"];
+    const input = ["-v", "error", ...live, "-stream_loop", "-1", "-i", this.file, "-t", "300"];
     const encoder = ["-c:a", "libopus", "-ac", "2", "-b:a", "32k"];
     return spawn(FFMPEG, [...input, ...encoder, ...output], { stdio: ["ignore", "ignore", "inherit"] });
   }

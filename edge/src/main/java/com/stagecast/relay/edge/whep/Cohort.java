@@ -61,7 +61,11 @@ final class Cohort {
     /** Carries on from where the other server got to, if that is further. */
     void follow(Mark other) {
         numbering.overtake(other.index());
-        timeline = timeline.later(other.timeline());
+        follow(other.timeline());
+    }
+
+    void follow(Timeline other) {
+        timeline = timeline.later(other);
     }
 
     Writer writeMark(Writer out, long index) {

@@ -61,8 +61,11 @@ final class Numbering {
         passed = Math.max(passed, index + LEAD);
     }
 
-    /** Takes the standby's {@link #passed()} as a loan. Whatever it had used by then must be overtaken first. */
-    void borrow(long upTo) {
-        borrowedUpTo = Math.max(borrowedUpTo, upTo);
+    /** Takes the standby's {@link #used()}, which must be overtaken, and its {@link #passed()}, which is on loan. */
+    void onReport(long standbyUsed, long lent) {
+        if (standbyUsed > 0) {
+            overtake(standbyUsed);
+        }
+        borrowedUpTo = Math.max(borrowedUpTo, lent);
     }
 }

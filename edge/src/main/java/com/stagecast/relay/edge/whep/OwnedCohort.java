@@ -66,13 +66,9 @@ final class OwnedCohort {
         if (takenForGood) {
             List.copyOf(players).forEach(Player::onLost);
         } else if (!heartbeat.isHandingOver()) {
-            if (mark.index() > 0) {
-                stream.follow(mark);
-                heartbeat.moved(this);
-            }
-            if (!standbyForgot) {
-                stream.numbering.borrow(lent);
-            }
+            stream.numbering.onReport(mark.index(), standbyForgot ? 0 : lent);
+            stream.follow(mark.timeline());
+            heartbeat.moved(this);
         }
     }
 

@@ -66,6 +66,11 @@ public final class SimNode {
         return Objects.requireNonNull(life, () -> node.name() + " is down").process;
     }
 
+    /** What a further machine on its thread is started with. */
+    public NodeContext context() {
+        return context(process());
+    }
+
     /** The role of its present life. */
     public <M> M machine(Class<M> type) {
         return type.cast(Objects.requireNonNull(machine, () -> node.name() + " is down"));

@@ -1,0 +1,170 @@
+package com.stagecast.relay.drill.web;
+
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.dtls.DtlsSession;
+import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.ice.IceCredentials;
+import com.stagecast.relay.edge.ice.Stun;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.edge.rtp.Srtp;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.sdp.SdpException;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A WebRTC player that behaves on the wire as Chromium does, at a small part of the cost. It checks every candidate
+ * until one answers, then only that one, and it opens and authenticates every packet from any of them.
+ */
+public final class WhepPlayer implements Machine, DtlsSession.Events {
+    private static final Pattern CANDIDATE = Pattern.compile("a=candidate:\\S+ 1 udp \\d+ (\\S+) (\\d+)");
+    private static final String PASSWORD = "thepasswordofatestplayer";
+    private static final long CONNECT_CHECK_NS = 50 * Timing.MS;
+    private static final long CONSENT_CHECK_NS = 2500 * Timing.MS;
+    private static final long REPLAY_WINDOW = 1024;
+
+    private final Env env;
+    private final DtlsIdentity identity;
+    private final Packets packets;
+    private final Description answer;
+    private final IceCredentials ice;
+    private final List<Address> candidates;
+    private final DtlsSession dtls;
+    private @Nullable Address selected;
+    private @Nullable Srtp srtp;
+    private long checkAtNs;
+    private long highest = -1;
+    private boolean answered;
+
+    /** Gets each authentic packet. {@code accepted} is false for one that a browser's replay window shuts out. */
+    public interface Packets {
+        void onPacket(Address from, long index, RtpHeader header, byte[] payload, boolean accepted);
+    }
+
+    /** Starts from the answer to {@link #offer} with the same id. */
+    public WhepPlayer(Env env, DtlsIdentity identity, long id, String answerText, Packets packets) throws SdpException {
+        this.env = env;
+        this.identity = identity;
+        this.packets = packets;
+        answer = new Description(answerText);
+        ice = new IceCredentials(id, PASSWORD, answer.iceFragment(), answer.icePassword());
+        candidates = CANDIDATE
+                .matcher(answerText)
+                .results()
+                .map(found -> Address.of(
+                        new InetSocketAddress(InetAddress.ofLiteral(found.group(1)), Integer.parseInt(found.group(2)))))
+                .toList();
+        dtls = new DtlsSession(env::post, this);
+    }
+
+    public static String offer(DtlsIdentity identity, long id) {
+        return """
+                v=0
+                o=- 1 1 IN IP4 0.0.0.0
+                s=-
+                t=0 0
+                a=group:BUNDLE 0
+                m=audio 9 UDP/TLS/RTP/SAVPF 111
+                c=IN IP4 0.0.0.0
+                a=mid:0
+                a=recvonly
+                a=rtcp-mux
+                a=ice-ufrag:%016x
+                a=ice-pwd:%s
+                a=fingerprint:sha-256 %s
+                a=setup:actpass
+                a=rtpmap:111 opus/48000/2
+                """.formatted(id, PASSWORD, HexFormat.ofDelimiter(":").formatHex(identity.fingerprint()));
+    }
+
+    public List<Address> candidates() {
+        return candidates;
+    }
+
+    public boolean isSecured() {
+        return srtp != null;
+    }
+
+    /** A connectivity check, as this player would send it. */
+    public Writer check() {
+        byte[] transaction = new byte[12];
+        env.random().nextBytes(transaction);
+        return Stun.request(transaction, ice, true);
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        int first = datagram.array()[0] & 0xff;
+        if (first < 4) {
+            onStun(from, Stun.read(datagram));
+        } else if (first < 64) {
+            dtls.onDatagram(datagram.raw(datagram.remaining()));
+        } else if (srtp != null) {
+            onRtp(from, srtp, datagram);
+        }
+    }
+
+    @Override
+    public long onTick() {
+        if (env.nowNs() >= checkAtNs) {
+            for (Address candidate : selected != null && answered ? List.of(selected) : candidates) {
+                send(candidate, check());
+            }
+            answered = false;
+            checkAtNs = env.nowNs() + (selected == null ? CONNECT_CHECK_NS : CONSENT_CHECK_NS);
+        }
+        return checkAtNs;
+    }
+
+    @Override
+    public void send(byte[] datagram) {
+        env.send(candidates.getFirst(), datagram, datagram.length);
+    }
+
+    @Override
+    public void onKeys(SrtpKeys keys) {
+        srtp = new Srtp(keys.receiving());
+    }
+
+    @Override
+    public void onClosed() {
+        srtp = null;
+        checkAtNs = Long.MAX_VALUE;
+    }
+
+    private void onStun(Address from, Stun message) {
+        if (message.isRequest()) {
+            send(from, message.response(from, PASSWORD));
+        } else if (!answered && message.isSignedWith(ice.remotePassword())) {
+            answered = true;
+            selected = from;
+            dtls.start(identity, answer.fingerprint(), true);
+        }
+    }
+
+    private void onRtp(Address from, Srtp keys, Reader packet) {
+        RtpHeader header = RtpHeader.read(packet);
+        long index = highest < 0 ? header.sequence() : header.indexNear(highest);
+        byte[] payload = keys.open(packet.array(), packet.position(), packet.limit(), index);
+        if (payload == null) {
+            env.counters().dropped("forged_or_replayed").increment();
+        } else {
+            packets.onPacket(from, index, header, payload, index > highest - REPLAY_WINDOW);
+            highest = Math.max(highest, index);
+        }
+    }
+
+    private void send(Address to, Writer message) {
+        env.send(to, message.array(), message.length());
+    }
+}

@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { beforeEach, test } from "node:test";
+import { Gate } from "../src/gate.js";
+import { ServerClock } from "../src/server-clock.js";
+
+const SERVER_AHEAD_MS = 1_000_000;
+
+let localMs: number;
+let wallMs: number;
+let clock: ServerClock;
+let gate: Gate;
+
+beforeEach(() => {
+  localMs = wallMs = 5000;
+  clock = new ServerClock(
+    () => localMs,
+    () => wallMs,
+  );
+  gate = new Gate();
+});
+
+function pass(ms: number): void {
+  localMs += ms;
+  wallMs += ms;
+}
+
+/** The wall clock stands in for true time. */
+function roundTrip(upMs: number, downMs: number): void {
+  const askedMs = localMs;
+  pass(upMs);
+  const serverMs = wallMs + SERVER_AHEAD_MS;
+  pass(downMs);
+  clock.onAnswer(askedMs, serverMs, serverMs);
+}
+
+function admits(grant: number, sequence: number, ageMs: number): boolean {
+  const message = new DataView(new ArrayBuffer(29));
+  message.setBigUint64(0, BigInt(grant));
+  message.setBigUint64(8, BigInt(sequence));
+  message.setBigUint64(16, BigInt(1000 * (wallMs + SERVER_AHEAD_MS - ageMs)));
+  return gate.admit(message.buffer, clock) !== undefined;
+}
+
+test("frames pass once, in order, and never from a fenced grant", () => {
+  roundTrip(10, 10);
+  const verdicts = [admits(5, 9, 0), admits(5, 9, 0), admits(5, 8, 0), admits(6, 1, 0), admits(5, 10, 0)];
+  assert.deepEqual(verdicts, [true, false, false, true, false]);
+});
+
+test("a slow way down does not hide a frame's age", () => {
+  roundTrip(1, 190);
+  assert.deepEqual([admits(1, 1, 400), admits(1, 2, 390)], [false, true]);
+});
+
+test("nothing passes before the first round trip, or after a sleep until the next", () => {
+  assert.equal(admits(1, 1, 0), false);
+  roundTrip(10, 10);
+  wallMs += 60_000;
+  assert.equal(admits(1, 2, 60_000), false);
+  roundTrip(10, 10);
+  assert.deepEqual([admits(1, 3, 60_000), admits(1, 4, 0)], [false, true]);
+});
+
+test("a speaker's capture time is never restated as later than it was", () => {
+  roundTrip(150, 30);
+  const errorMs = clock.toServerMs(localMs) - (wallMs + SERVER_AHEAD_MS);
+  assert.ok(errorMs <= 0 && errorMs > -31, `${errorMs}`);
+});
