@@ -11,6 +11,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <server.only>false</server.only>
   </properties>
 
   <dependencies>

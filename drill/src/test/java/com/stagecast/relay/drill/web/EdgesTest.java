@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.web;
 
-import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,6 +48,15 @@ import org.junit.jupiter.api.io.TempDir;
 class EdgesTest {
     private static final int SEATS = 3;
     private static final String OFFER = WhepPlayer.offer(new DtlsIdentity(), 1);
+    private static final String UPGRADE = """
+            GET /v1/listen HTTP/1.1\r
+            Host: 127.0.0.1\r
+            Connection: Upgrade\r
+            Upgrade: websocket\r
+            Sec-WebSocket-Version: 13\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            \r
+            """;
     private static final HttpClient HTTP = HttpClient.newHttpClient();
     private static final List<RunningNode> NODES = new ArrayList<>();
 
@@ -91,7 +100,8 @@ class EdgesTest {
 
         expected.forEach((response, start) -> {
             assertThat(response.statusCode() + " " + response.body()).startsWith(start);
-            assertThat(response.headers().firstValue("Access-Control-Allow-Origin")).hasValue("*");
+            assertThat(response.headers().firstValue("Access-Control-Allow-Origin"))
+                    .hasValue("*");
         });
     }
 
@@ -113,7 +123,8 @@ class EdgesTest {
             }
         }
         for (String session : sessions) {
-            HTTP.send(HttpRequest.newBuilder(URI.create(session)).DELETE().build(), HttpResponse.BodyHandlers.ofString());
+            HTTP.send(
+                    HttpRequest.newBuilder(URI.create(session)).DELETE().build(), HttpResponse.BodyHandlers.ofString());
         }
 
         assertThat(statuses).contains(307);
@@ -146,21 +157,32 @@ class EdgesTest {
                 Listener _ = listen(dir.relayUrl(), heard)) {
             stalled.setReceiveBufferSize(2048);
             stalled.connect(voice.bindOf(NodeConfig.Service.EDGE));
-            write(stalled, "GET /v1/listen HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
-                    + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n");
-            assertThat(new String(stalled.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("101");
+            write(stalled, UPGRADE);
+            assertThat(new String(stalled.getInputStream().readNBytes(12), ISO_8859_1))
+                    .endsWith("101");
             String token = token("slow", "final", Access.LISTENER);
-            write(stalled, "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0" + token);
+            write(
+                    stalled,
+                    "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0"
+                            + token);
 
             Callable<Long> dropped = () -> {
                 speaker.send(new byte[1000], 20_000);
                 write(stalled, "\u0081\u0081\0\0\0\0" + "0");
-                return voiceNode.counters().get("edge").dropped("socket_stalled").value();
+                return voiceNode
+                        .counters()
+                        .get("edge")
+                        .dropped("socket_stalled")
+                        .value();
             };
             await(() -> dropped.call() > 0);
             int before = heard.size();
             await(() -> dropped.call() > 50 && heard.size() > before + 50);
-            assertThat(voiceNode.counters().get("edge").get("socket_deliveries_total").value())
+            assertThat(voiceNode
+                            .counters()
+                            .get("edge")
+                            .get("socket_deliveries_total")
+                            .value())
                     .as("frames that wait for it")
                     .isLessThan(60);
         }

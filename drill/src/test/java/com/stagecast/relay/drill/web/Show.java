@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.web;
 
+import java.util.Map;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -95,17 +97,11 @@ final class Show implements Client {
         return cluster.node(node.name()).counter(name);
     }
 
-    /** What a jitter buffer passes on: the first accepted copy of each moment. */
+    /** What a jitter buffer passes on: the first accepted copy of each moment, put back in order. */
     List<Packet> played() {
-        List<Packet> played = new ArrayList<>();
-        for (Packet packet : packets) {
-            if (packet.accepted()
-                    && (played.isEmpty()
-                            || packet.captureNs() > played.getLast().captureNs())) {
-                played.add(packet);
-            }
-        }
-        return played;
+        Map<Long, Packet> byCapture = new TreeMap<>();
+        packets.stream().filter(Packet::accepted).forEach(packet -> byCapture.putIfAbsent(packet.captureNs(), packet));
+        return List.copyOf(byCapture.values());
     }
 
     /** The longest wait between two played packets, or since the last. */
