@@ -316,6 +316,10 @@
             <version>1.28</version>
             <configuration>
               <skip>${server.only}</skip>
+              <!-- The Android build turns records into plain classes. -->
+              <ignores>
+                <ignore>java.lang.Record</ignore>
+              </ignores>
               <signature>
                 <groupId>com.toasttab.android</groupId>
                 <artifactId>gummy-bears-api-26</artifactId>

@@ -32,7 +32,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -178,7 +178,7 @@ class ApiTest {
 
     @Test
     void refusesEveryEndpointWithoutAnAdminsLiveToken() throws Exception {
-        String foreign = new Minter(SigningKey.generate(new SplittableRandom(9)))
+        String foreign = new Minter(SigningKey.generate(new Random(9)))
                 .mint(new Claims("tester", "", Claims.Access.ADMIN, 0, System.currentTimeMillis() + 60_000));
         for (Endpoint endpoint : Endpoints.ALL) {
             assertThat(statusWith("", endpoint)).isEqualTo(401);

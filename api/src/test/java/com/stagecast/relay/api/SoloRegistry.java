@@ -20,14 +20,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
 import java.util.function.Consumer;
 
 /** A real registry of one member with its API on a free port. Its log is in memory, and its other nodes never start. */
 final class SoloRegistry implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
-    private final Minter minter = new Minter(SigningKey.generate(new SplittableRandom(1)));
+    private final Minter minter = new Minter(SigningKey.generate(new Random(1)));
     private final MachineLoop loop = MachineLoop.bind("registry", Address.of(ANY_PORT));
     private final ApiServer server;
 
@@ -37,7 +37,7 @@ final class SoloRegistry implements AutoCloseable {
                 node("broker-a", Role.BROKER, "", Lane.A),
                 node("broker-b", Role.BROKER, "", Lane.B),
                 node("voice", Role.VOICE, "east", Lane.A));
-        Provision keys = Provision.of(SigningKey.generate(new SplittableRandom(2)), nodes.getFirst());
+        Provision keys = Provision.of(SigningKey.generate(new Random(2)), nodes.getFirst());
         NodeContext context = new NodeContext(
                 loop,
                 nodes.getFirst(),

@@ -14,11 +14,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +32,7 @@ public final class MachineLoop extends Loop implements Env {
     /** Bounds the time between ticks under a flood. */
     private static final int MAX_BATCHES_PER_TURN = 4;
 
-    private final RandomGenerator random = new SecureRandom();
+    private final Random random = new SecureRandom();
     private final Messages inbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
     private final Reader reader = new Reader(datagram);
@@ -122,7 +122,7 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return random;
     }
 

@@ -10,9 +10,9 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import java.io.IOException;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One socket of a {@link MachineLoop} and the machine behind it, which is ticked in every turn of that loop. */
@@ -66,7 +66,7 @@ public final class Port implements Env, AutoCloseable {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return loop.random();
     }
 

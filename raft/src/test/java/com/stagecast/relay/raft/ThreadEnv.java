@@ -3,11 +3,11 @@ package com.stagecast.relay.raft;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /** A machine's thread, with no socket. */
 final class ThreadEnv implements Env {
@@ -40,8 +40,8 @@ final class ThreadEnv implements Env {
     }
 
     @Override
-    public RandomGenerator random() {
-        return RandomGenerator.getDefault();
+    public Random random() {
+        return new Random();
     }
 
     @Override

@@ -10,7 +10,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
-import java.util.random.RandomGenerator;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /** One thread with one socket in a {@link World}. Its monotonic clock starts anywhere and runs up to 100 ppm off. */
@@ -22,7 +22,7 @@ public final class SimProcess implements Env {
     private static final long TIMER_SLACK_NS = 50_000;
 
     private final World world;
-    private final RandomGenerator random;
+    private final Random random;
     private final Counters counters = new Counters();
     private final Queue<Runnable> backlog = new ArrayDeque<>();
     private final long driftPpm;
@@ -35,7 +35,7 @@ public final class SimProcess implements Env {
     private boolean paused;
     private boolean dead;
 
-    SimProcess(World world, Address address, RandomGenerator random) {
+    SimProcess(World world, Address address, Random random) {
         this.world = world;
         this.address = address;
         this.random = random;
@@ -114,7 +114,7 @@ public final class SimProcess implements Env {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return random;
     }
 

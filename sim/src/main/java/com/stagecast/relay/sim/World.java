@@ -5,13 +5,12 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.SplittableRandom;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
-import java.util.random.RandomGenerator;
 
 /** Virtual time, and the processes that live in it. One thread runs it, and the same seed gives the same run. */
 public final class World {
-    private final SplittableRandom random;
+    private final Random random;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Map<Address, SimProcess> bound = new HashMap<>();
     private Network network = Network.withDelay(Timing.MS / 10);
@@ -26,7 +25,7 @@ public final class World {
     }
 
     public World(long seed) {
-        random = new SplittableRandom(seed);
+        random = new Random(seed);
     }
 
     /** The true time, from 0. No process can read it. */
@@ -34,7 +33,7 @@ public final class World {
         return nowNs;
     }
 
-    public RandomGenerator random() {
+    public Random random() {
         return random;
     }
 
@@ -44,7 +43,7 @@ public final class World {
 
     /** Starts a process with a clock of its own, in place of any that had the address. Give it a machine to run. */
     public SimProcess spawn(Address address) {
-        SimProcess process = new SimProcess(this, address, random.split());
+        SimProcess process = new SimProcess(this, address, new Random(random.nextLong()));
         SimProcess former = bound.put(address, process);
         if (former != null) {
             former.kill();

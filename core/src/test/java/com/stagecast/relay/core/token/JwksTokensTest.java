@@ -12,7 +12,7 @@ import com.stagecast.relay.protocol.secure.SigningKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,7 @@ class JwksTokensTest {
     private static final Claims ANA =
             new Claims("ana", "Finale été 決勝 100%", Claims.Access.LISTENER, NOW_MS, NOW_MS + 600_000);
 
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final Random random = new Random(1);
     private final SigningKey key = SigningKey.generate(random);
     private final Minter minter = new Minter(key);
     private final JwksTokens tokens = new JwksTokens(minter.jwks());

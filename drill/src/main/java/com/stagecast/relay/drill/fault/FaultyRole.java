@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -127,7 +128,7 @@ final class FaultyRole implements Env, Machine {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return host.random();
     }
 

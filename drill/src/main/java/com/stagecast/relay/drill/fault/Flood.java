@@ -7,7 +7,6 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -75,7 +74,8 @@ final class Flood {
     }
 
     private void sendNoise() {
-        byte[] noise = Keys.random(luck, 1 + luck.nextInt(Datagram.MAX_BYTES));
+        byte[] noise = new byte[1 + luck.nextInt(Datagram.MAX_BYTES)];
+        luck.nextBytes(noise);
         noise[0] = (byte) luck.nextInt(Datagram.BUSY + 2);
         env.send(neighbours.get(luck.nextInt(neighbours.size())), noise, noise.length);
     }

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +197,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return port.env().random();
     }
 

@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.web;
 
-import java.util.Map;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -26,6 +24,8 @@ import com.stagecast.relay.sim.SimProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A simulated cell in which two casters never stop talking, and one WHEP player listens. */
 final class Show implements Client {

@@ -20,11 +20,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.random.RandomGenerator;
 
 /** Gives every voice server of a simulated cluster its edges. Only DTLS handshakes run on real threads. */
 final class SimEdges {
@@ -125,7 +125,7 @@ final class SimEdges {
         }
 
         @Override
-        public RandomGenerator random() {
+        public Random random() {
             return owner.random();
         }
 

@@ -14,10 +14,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.SplittableRandom;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.random.RandomGenerator;
 
 /**
  * Runs many thousands of simulated clients on one thread, each at a UDP address of its own. Everything but {@link
@@ -38,7 +37,7 @@ public final class Swarm extends Loop {
     /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
     record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
 
-    private final RandomGenerator random = new SplittableRandom();
+    private final Random random = new Random();
     private final Messages inbox = new Messages();
     private final Messages outbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
@@ -108,7 +107,7 @@ public final class Swarm extends Loop {
         return kernelDrops.value();
     }
 
-    RandomGenerator random() {
+    Random random() {
         return random;
     }
 

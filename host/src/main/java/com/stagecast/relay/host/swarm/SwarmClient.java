@@ -4,7 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
-import java.util.random.RandomGenerator;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /** The world of one simulated client. Its randomness is fast and unfit for real secrets; its counters are shared. */
@@ -70,7 +70,7 @@ public final class SwarmClient implements Env {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return swarm.random();
     }
 

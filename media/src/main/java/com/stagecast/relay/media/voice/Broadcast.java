@@ -7,7 +7,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.Random;
 
 /**
  * Decides what a room's listeners are sent, and when. Every datagram promises when the next will come, and a beacon
@@ -42,7 +42,7 @@ final class Broadcast {
     private long frameDueNs;
     private boolean feedAlive;
 
-    Broadcast(FanOut fanOut, Bundling bundling, RandomGenerator random) {
+    Broadcast(FanOut fanOut, Bundling bundling, Random random) {
         this.fanOut = fanOut;
         this.bundling = bundling;
         roomKey = Keys.random(random, Keys.BYTES);

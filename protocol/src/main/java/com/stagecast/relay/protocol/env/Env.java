@@ -1,8 +1,8 @@
 package com.stagecast.relay.protocol.env;
 
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /** Everything that a {@link Machine} knows of the world. Only {@link #post} may be called from another thread. */
 public interface Env {
@@ -13,7 +13,7 @@ public interface Env {
     long wallMs();
 
     /** Fit for keys in production, and seeded in the simulation. */
-    RandomGenerator random();
+    Random random();
 
     /** Sends the first {@code length} bytes as one datagram, or drops them. The caller may reuse the array at once. */
     void send(Address to, byte[] datagram, int length);

@@ -2,7 +2,7 @@ package com.stagecast.relay.protocol.secure;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.random.RandomGenerator;
+import java.util.Random;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
@@ -24,7 +24,7 @@ final class Exchange {
     /** A secret, and the share from which the other end recovers it. */
     record Agreement(byte[] share, byte[] secret) {}
 
-    Exchange(RandomGenerator random) {
+    Exchange(Random random) {
         X25519PrivateKeyParameters secret = new X25519PrivateKeyParameters(Keys.random(random, KEY_BYTES));
         keys = new AsymmetricCipherKeyPair(secret.generatePublicKey(), secret);
     }

@@ -2,7 +2,7 @@ package com.stagecast.relay.protocol.secure;
 
 import com.stagecast.relay.protocol.wire.Writer;
 import java.security.GeneralSecurityException;
-import java.util.random.RandomGenerator;
+import java.util.Random;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -15,7 +15,7 @@ public final class Keys {
 
     private Keys() {}
 
-    public static byte[] random(RandomGenerator random, int length) {
+    public static byte[] random(Random random, int length) {
         byte[] bytes = new byte[length];
         random.nextBytes(bytes);
         return bytes;

@@ -1,6 +1,6 @@
 package com.stagecast.relay.protocol.secure;
 
-import java.util.random.RandomGenerator;
+import java.util.Random;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** An Ed25519 key. Each signature names its purpose, so that one made for one use is worthless for another. */
@@ -16,7 +16,7 @@ public final class SigningKey {
         Ed25519.generatePublicKey(secret, 0, publicKey, 0);
     }
 
-    public static SigningKey generate(RandomGenerator random) {
+    public static SigningKey generate(Random random) {
         return new SigningKey(Keys.random(random, KEY_BYTES));
     }
 

@@ -2,7 +2,7 @@ package com.stagecast.relay.protocol.secure;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.random.RandomGenerator;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ public record Ticket(byte[] sealed, byte[] secret) {
     /** What a server of the cell finds in a ticket. */
     record Opened(byte[] contents, byte[] secret) {}
 
-    public static Ticket issue(byte[] cellKey, RandomGenerator random, byte[] contents) {
+    public static Ticket issue(byte[] cellKey, Random random, byte[] contents) {
         byte[] salt = Keys.random(random, SALT_BYTES);
         Writer sealed = new Writer().raw(salt);
         Aead.seal(Keys.derive(cellKey, "ticket seal", salt), 0, sealed, contents, contents.length);

@@ -192,7 +192,7 @@ final class Line {
             unansweredSinceNs = 0;
             pingAgainNs = PING_AGAIN_NS;
             // Listeners who joined together drift apart.
-            pingAtNs = askedNs + PING_INTERVAL_NS - Math.floorMod(id + askedNs / 1000, 1024) * Timing.MS / 2;
+            pingAtNs = askedNs + PING_INTERVAL_NS - Math.floorMod(id + askedNs / 1000, 1024L) * Timing.MS / 2;
         }
     }
 

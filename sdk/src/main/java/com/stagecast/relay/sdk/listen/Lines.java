@@ -2,6 +2,7 @@ package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,7 @@ final class Lines {
             standby = null;
             failed = line.server();
             if (server != null) {
-                server.pingBy(nowNs + env.random().nextLong(ASK_FOR_STANDBY_NS));
+                server.pingBy(nowNs + Jitter.below(env, ASK_FOR_STANDBY_NS));
             }
         }
     }

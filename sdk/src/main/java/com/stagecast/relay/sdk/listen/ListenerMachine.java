@@ -321,7 +321,7 @@ public final class ListenerMachine implements Machine {
         } else if (moving && leavingCell && server != null) {
             return Search.Goal.ANOTHER_CELL;
         } else if (cellAnswers) {
-            long scatterNs = Math.floorMod(seating.generation(), 1000) * Timing.MS;
+            long scatterNs = Math.floorMod(seating.generation(), 1000L) * Timing.MS;
             return silentNs >= LEAVE_CELL_AFTER_NS + scatterNs ? Search.Goal.ANOTHER_CELL : Search.Goal.NONE;
         } else if (standby != null) {
             return silentNs >= SEARCH_DESPITE_STANDBY_NS + standby.rttNs() ? Search.Goal.ANY_SERVER : Search.Goal.NONE;

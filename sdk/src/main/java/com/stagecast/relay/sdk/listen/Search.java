@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Ticket;
+import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -16,6 +17,7 @@ import com.stagecast.relay.sdk.locate.Locator;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,7 +204,7 @@ final class Search implements Locator.Events {
         boolean useless = goal == Goal.ANOTHER_CELL && serversCell.equals(cell);
         candidates = useless
                 ? List.of()
-                : servers.stream().filter(server -> !server.equals(skipped)).toList();
+                : servers.stream().filter(server -> !server.equals(skipped)).collect(Collectors.toList());
         offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, env.nowNs() - askedNs);
         dialNext(0);
     }
@@ -276,7 +278,7 @@ final class Search implements Locator.Events {
     }
 
     private long pauseNs(long atLeastNs) {
-        return atLeastNs + env.random().nextLong(Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8)));
+        return atLeastNs + Jitter.below(env, Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8)));
     }
 
     private void hangUp() {

@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -12,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,7 +185,7 @@ public final class Locator {
             dueNs = now + current.roundNs;
             learnedDoors = seats.referrals().stream()
                     .flatMap(referral -> referral.doors().stream().limit(2))
-                    .toList();
+                    .collect(Collectors.toList());
         }
         current.shortlist.onAnswer(seats);
         advance(current, current.shortlist);
@@ -213,7 +215,7 @@ public final class Locator {
     private void fail(@Nullable Reason reason) {
         long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures++, 8));
         attempt = null;
-        dueNs = env.nowNs() + env.random().nextLong(pauseNs / 4, pauseNs);
+        dueNs = env.nowNs() + pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4);
         events.onDelayed(reason);
     }
 

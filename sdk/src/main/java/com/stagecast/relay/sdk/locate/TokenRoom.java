@@ -46,10 +46,16 @@ public final class TokenRoom {
 
     /** The other escapes stand for control characters, which no name may hold, so any one of those will do. */
     private static String unescape(String text) {
-        return ESCAPE.matcher(text)
-                .replaceAll(escape -> Matcher.quoteReplacement(
-                        escape.group(1) != null
-                                ? String.valueOf((char) Integer.parseInt(escape.group(1), 16))
-                                : escape.group(2) != null ? escape.group(2) : "\n"));
+        StringBuilder plain = new StringBuilder();
+        int from = 0;
+        for (Matcher escape = ESCAPE.matcher(text); escape.find(); from = escape.end()) {
+            plain.append(text, from, escape.start());
+            if (escape.group(1) != null) {
+                plain.append((char) Integer.parseInt(escape.group(1), 16));
+            } else {
+                plain.append(escape.group(2) != null ? escape.group(2) : "\n");
+            }
+        }
+        return plain.append(text, from, text.length()).toString();
     }
 }

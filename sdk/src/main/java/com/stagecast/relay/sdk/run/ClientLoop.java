@@ -12,15 +12,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /** Runs one client's machine on a daemon thread, with a UDP socket of its own and a {@link Fallback} for it. */
 public final class ClientLoop<M extends Machine> implements Env {
@@ -93,7 +94,7 @@ public final class ClientLoop<M extends Machine> implements Env {
     }
 
     @Override
-    public RandomGenerator random() {
+    public Random random() {
         return random;
     }
 
@@ -139,7 +140,7 @@ public final class ClientLoop<M extends Machine> implements Env {
                     for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
                         machine.onDatagram(
                                 Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
-                        buffer.clear();
+                        ((Buffer) buffer).clear(); // the overload that Android 8 has
                         fallback.onUdpAnswered();
                     }
                     serveFallback();
