@@ -226,6 +226,22 @@ class JoinTest {
         assertThat(show.count("listeners") + show.count("standbys")).isZero();
     }
 
+    @Test
+    void aRenewalThatWaitedOutAServersPauseRenewsNothing() {
+        Show show = new Show(1, 1, 13);
+        Phone phone = show.seat(1, 20).getFirst();
+        show.cluster.fleet().pause(show.serverOf(phone).node());
+        show.run(500);
+
+        phone.process.kill();
+        long goneNs = show.world.nowNs();
+        show.run(3000);
+        show.cluster.fleet().resume(show.serverOf(phone).node());
+        show.run(10_000);
+
+        assertThat(phone.lastReceivedNs - goneNs).isLessThan(8 * Timing.SECOND);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"server", "cell", "room", "application"})
     void aPlannedMoveLosesNoFrame(String what) {

@@ -23,14 +23,23 @@ import org.jspecify.annotations.Nullable;
  * by the directory; only then is it acknowledged. Every stage is bounded, and every way out of one frees the seat.
  */
 final class Admission {
-    /** About 60 ms of signature checks for one core. More would only wait. */
-    private static final int MAX_CHECKING = 256;
+    /** About 100 ms of key exchanges and signature checks for one core. More would only wait. */
+    private static final int MAX_CHECKING = 384;
 
     /** A second of a stampede, which is longer than a healthy commit takes. */
     private static final int MAX_JOINING = 2048;
 
     /** A cell that cannot get the room refuses in time for the listener to try another. */
     private static final long FEED_WAIT_NS = Timing.SECOND;
+
+    /** Those who are turned away are given turns this far apart: a rush at about the pace that it can be served. */
+    private static final long RUSH_TURN_NS = Timing.SECOND / 2500;
+
+    /** A queue at a full server is slower, since its questions take time from those who are seated. */
+    private static final long FULL_TURN_NS = Timing.SECOND / 500;
+
+    private static final long SOONEST_TURN_NS = 200 * Timing.MS;
+    private static final long LATEST_TURN_NS = 8 * Timing.SECOND;
 
     private final Env env;
     private final NodeContext context;
@@ -41,6 +50,7 @@ final class Admission {
     private final FanOut fanOut;
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
+    private long lastTurnNs;
 
     /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
     interface Applicant {
@@ -76,16 +86,21 @@ final class Admission {
         };
     }
 
-    /** Whether another join must be turned away, given how many hellos are still being decrypted. */
-    boolean isOverloaded(int opening) {
-        return opening + checking >= MAX_CHECKING
-                || seats.count(Seat.State.JOINING) >= MAX_JOINING
-                || seats.isFull()
-                || fanOut.isBehind(env.nowNs());
+    /** 0 if a join can be taken, given how many hellos are being decrypted, and otherwise how long until its turn. */
+    long busyForNs(int opening) {
+        long nowNs = env.nowNs();
+        boolean full = seats.isFull() || fanOut.isBehind(nowNs);
+        if (!full && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
+            return 0;
+        }
+        long turnNs = lastTurnNs + (full ? FULL_TURN_NS : RUSH_TURN_NS);
+        lastTurnNs = Math.clamp(turnNs, nowNs + SOONEST_TURN_NS, nowNs + LATEST_TURN_NS);
+        return lastTurnNs - nowNs;
     }
 
-    boolean isOverloadedWithTickets(int opening) {
-        return opening >= 4 * MAX_CHECKING || seats.isFullOfStandbys();
+    /** The same for a ticket, which is cheap and may be what keeps a listener hearing. */
+    long busyForTicketNs(int opening) {
+        return opening >= 4 * MAX_CHECKING || seats.isFullOfStandbys() ? Timing.SECOND : 0;
     }
 
     void join(JoinRequest request, Applicant applicant) {

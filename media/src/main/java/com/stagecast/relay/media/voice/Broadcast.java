@@ -94,10 +94,10 @@ final class Broadcast {
             Wave wave = waves.get(i);
             if (wave.kind == Wave.Kind.STANDING_BY) {
                 if (onset) {
-                    fanOut.enqueue(wave);
+                    fanOut.enqueue(wave, nowNs);
                 }
             } else if ((backlog.end() + wave.phase) % bundle == 0) {
-                fanOut.enqueue(wave);
+                fanOut.enqueue(wave, nowNs);
             } else {
                 wave.dueNs = Math.min(wave.dueNs, nowNs + holdNs());
             }
@@ -113,7 +113,7 @@ final class Broadcast {
         for (int i = 0; i < waves.size(); i++) {
             Wave wave = waves.get(i);
             if (wave.dueNs <= nowNs || (news && wave.kind != Wave.Kind.STANDING_BY)) {
-                fanOut.enqueue(wave);
+                fanOut.enqueue(wave, nowNs);
             } else {
                 dueNs = Math.min(dueNs, wave.dueNs);
             }
@@ -136,7 +136,7 @@ final class Broadcast {
         long end = backlog.end();
         if (wave.kind == Wave.Kind.STANDING_BY) {
             long newest = Math.max(backlog.start(), end - 1);
-            send(wave.seats, 0, backlog.before(newest), newest, end);
+            send(wave.seats, head(0, backlog.before(newest), nowNs), newest, end);
             return;
         }
         long promiseNs = promiseNs(nowNs);
@@ -144,9 +144,9 @@ final class Broadcast {
         long from = Math.max(wave.next, backlog.start());
         long to = Math.min(end, from + bundling.mostFrames());
         long first = wave.kind == Wave.Kind.REPEATING && !isLull(nowNs) ? firstRepeated(from, to) : from;
-        wave.next = send(wave.seats, promiseNs, backlog.before(first), first, to);
+        wave.next = send(wave.seats, head(promiseNs, backlog.before(first), nowNs), first, to);
         if (wave.next < end) {
-            fanOut.enqueue(wave);
+            fanOut.enqueue(wave, nowNs);
         }
     }
 
@@ -158,14 +158,14 @@ final class Broadcast {
     int catchUp(RemoteSeat seat, Mark after, Mark upTo, long nowNs) {
         backlog.expire(nowNs);
         Wave wave = seat.wave;
-        long promiseNs = wave == null || wave.kind == Wave.Kind.STANDING_BY ? 0 : Math.max(0, wave.dueNs - nowNs);
+        long promiseNs = wave == null || wave.kind == Wave.Kind.STANDING_BY ? 0 : Math.max(1, wave.dueNs - nowNs);
         long to = backlog.after(upTo);
         long next = after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after));
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
             Mark previous = next == backlog.start() ? Mark.NONE : backlog.before(next);
-            next = send(List.of(seat), promiseNs, previous, next, to);
+            next = send(List.of(seat), head(promiseNs, previous, nowNs), next, to);
             datagrams++;
         } while (next < to);
         return datagrams;
@@ -175,9 +175,13 @@ final class Broadcast {
         return backlog.before(backlog.end());
     }
 
-    private long send(List<RemoteSeat> seats, long promiseNs, Mark previous, long from, long to) {
-        AudioHead head = new AudioHead(feedAlive, ms(promiseNs), ms(holdNs()), previous);
+    private long send(List<RemoteSeat> seats, AudioHead head, long from, long to) {
         return fanOut.send(seats, roomKey, head, backlog, from, to);
+    }
+
+    private AudioHead head(long promiseNs, Mark previous, long nowNs) {
+        long lagNs = fanOut.lagNs(nowNs);
+        return new AudioHead(feedAlive, promiseNs == 0 ? 0 : ms(promiseNs + lagNs), ms(holdNs() + lagNs), previous);
     }
 
     /** Repeats never push a new frame into another datagram. */

@@ -14,10 +14,16 @@ import java.util.Queue;
 final class FanOut {
     static final int MAX_FRAME_HEADER_BYTES = 56;
 
-    /** A queue that has not been empty for three full bundles is not going to be, unless other work gives way. */
-    private static final long BEHIND_AFTER_NS = 180 * Timing.MS;
+    /** A wave waits this long in the ordinary course of a pass over a busy server's listeners. */
+    private static final long USUAL_WAIT_NS = 20 * Timing.MS;
+
+    private static final long MOST_LAG_NS = 110 * Timing.MS;
+
+    /** The worst lag is forgotten in about half a second. */
+    private static final int LAG_DECAY_DIVISOR = 5;
 
     private final Env env;
+    private final Bundling bundling;
     private final Queue<Wave> playing = new ArrayDeque<>();
     private final Queue<Wave> standingBy = new ArrayDeque<>();
     private final AudioCipher cipher = new AudioCipher();
@@ -26,21 +32,21 @@ final class FanOut {
     private final Counter datagrams;
     private final Counter beacons;
     private long stampUs;
-    private long emptyNs;
+    private long lagNs;
+    private long lagAtNs;
 
-    FanOut(Env env) {
+    FanOut(Env env, Bundling bundling) {
         this.env = env;
+        this.bundling = bundling;
         deliveries = env.counters().get("deliveries_total");
         datagrams = env.counters().get("audio_datagrams_total");
         beacons = env.counters().get("beacons_total");
     }
 
-    void enqueue(Wave wave) {
+    void enqueue(Wave wave, long nowNs) {
         if (!wave.queued) {
             wave.queued = true;
-            if (playing.isEmpty()) {
-                emptyNs = env.nowNs();
-            }
+            wave.queuedNs = nowNs;
             (wave.kind == Wave.Kind.STANDING_BY ? standingBy : playing).add(wave);
         }
     }
@@ -53,14 +59,28 @@ final class FanOut {
                 return false;
             }
             wave.queued = false;
-            wave.broadcast.send(wave, env.nowNs());
+            long nowNs = env.nowNs();
+            if (wave.kind != Wave.Kind.STANDING_BY && nowNs - wave.queuedNs - USUAL_WAIT_NS > lagNs(nowNs)) {
+                lagNs = Math.min(MOST_LAG_NS, nowNs - wave.queuedNs - USUAL_WAIT_NS);
+                lagAtNs = nowNs;
+            }
+            wave.broadcast.send(wave, nowNs);
             sent += wave.seats.size();
         }
         return !playing.isEmpty() || !standingBy.isEmpty();
     }
 
+    /**
+     * How much longer than usual waves have lately waited. Promises allow for it, or an overloaded server's listeners
+     * would all ask for help, and overload it and its neighbours further.
+     */
+    long lagNs(long nowNs) {
+        return Math.max(0, lagNs - (nowNs - lagAtNs) / LAG_DECAY_DIVISOR);
+    }
+
+    /** Whether the server lags although it bundles all it can, so that other work has to give way. */
     boolean isBehind(long nowNs) {
-        return !playing.isEmpty() && nowNs - emptyNs > BEHIND_AFTER_NS;
+        return lagNs(nowNs) > 0 && bundling.frames() == bundling.mostFrames();
     }
 
     /**

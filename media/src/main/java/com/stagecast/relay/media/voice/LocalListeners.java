@@ -46,7 +46,7 @@ public final class LocalListeners {
     /** Joins with a token. The seat gets no frames by itself: {@link #watch} its room. */
     public Handle seat(String token, Events events) {
         Application application = new Application(events);
-        if (admission.isOverloaded(0)) {
+        if (admission.busyForNs(0) > 0) {
             env.post(() -> admission.refuse(application, Reason.OVERLOADED));
         } else {
             admission.join(new JoinRequest(token, new byte[0]), application);

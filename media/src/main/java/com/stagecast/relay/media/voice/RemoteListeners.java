@@ -31,6 +31,11 @@ final class RemoteListeners implements Guests {
     private static final int MAX_FAREWELLS = 16_384;
     private static final int FAREWELL_REPEATS = 8;
 
+    private static final long STALL_NS = Timing.SECOND;
+
+    /** Long enough to read a full socket buffer. */
+    private static final long BACKLOG_NS = 150 * Timing.MS;
+
     final Env env;
     final FanOut fanOut;
     final Standbys standbys;
@@ -42,6 +47,8 @@ final class RemoteListeners implements Guests {
     private final Long2ObjectMap<RemoteSeat> bySession = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Farewell> farewells = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
+    private long steppedNs;
+    private long backlogUntilNs;
 
     private static final class Farewell {
         final Session session;
@@ -65,13 +72,15 @@ final class RemoteListeners implements Guests {
         this.fanOut = fanOut;
         this.standbys = standbys;
         this.door = door;
+        steppedNs = env.nowNs();
     }
 
     @Override
     public long busyForNs(Caller caller, int opening) {
-        boolean busy =
-                caller == Caller.TICKET ? admission.isOverloadedWithTickets(opening) : admission.isOverloaded(opening);
-        return busy ? Admission.retryMs(Reason.OVERLOADED) * Timing.MS : 0;
+        if (isReadingBacklog(env.nowNs())) {
+            return BACKLOG_NS;
+        }
+        return caller == Caller.TICKET ? admission.busyForTicketNs(opening) : admission.busyForNs(opening);
     }
 
     @Override
@@ -116,7 +125,14 @@ final class RemoteListeners implements Guests {
         }
     }
 
+    /** After a stall, what is in the socket may be from listeners who have long gone. Those who have not ask again. */
+    boolean isReadingBacklog(long nowNs) {
+        return nowNs - steppedNs > STALL_NS || nowNs < backlogUntilNs;
+    }
+
     void step(long nowNs) {
+        backlogUntilNs = nowNs - steppedNs > STALL_NS ? nowNs + BACKLOG_NS : backlogUntilNs;
+        steppedNs = nowNs;
         while (!farewells.isEmpty() && farewells.get(farewells.firstLongKey()).untilNs <= nowNs) {
             farewells.removeFirst();
         }

@@ -84,6 +84,8 @@ final class RemoteSeat extends Seat {
             seats.close(this, null);
         } else if (state == State.JOINING) {
             server.env.counters().dropped("not_seated").increment();
+        } else if (server.isReadingBacklog(nowNs)) {
+            server.env.counters().dropped("waited_out_a_stall").increment();
         } else if (!from.equals(session.peer())) {
             onNewAddress(from, request);
         } else {

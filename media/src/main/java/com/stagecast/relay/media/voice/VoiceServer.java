@@ -38,7 +38,7 @@ public final class VoiceServer implements Machine {
         mesh = new Mesh(context, Role.VOICE);
         roster = new Roster(context, mesh);
         bundling = new Bundling(env, options);
-        fanOut = new FanOut(env);
+        fanOut = new FanOut(env, bundling);
         audiences = new Audiences(env, mesh, fanOut, bundling);
         Rules rules = new Rules(mesh.catalog(), context.self());
         seats = new Seats(env, audiences, roster, rules);

@@ -26,6 +26,7 @@ final class Wave {
     long dueNs;
 
     boolean queued;
+    long queuedNs;
 
     enum Kind {
         /** Gets every frame, and beacons between. */

@@ -20,6 +20,10 @@ final class Failover {
     /** Longer than the moments for which a lagging server seems to have caught up. */
     private static final long TRUST_AGAIN_AFTER_NS = 200 * Timing.MS;
 
+    private static final long PING_AFTER_NS = 200 * Timing.MS;
+    private static final long PING_ALONE_AFTER_NS = 60 * Timing.MS;
+    private static final long PING_AGAIN_AFTER_NS = 500 * Timing.MS;
+
     private static final long COVER_AGAIN_NS = 25 * Timing.MS;
     private static final long RENEW_COVER_NS = Request.COVER_MS * Timing.MS * 2 / 5;
 
@@ -82,7 +86,7 @@ final class Failover {
             levelNs = nowNs;
         }
         if (server == null || moving || !isSound(server, nowNs)) {
-            doubt(server, nowNs);
+            doubt(server, standby, nowNs);
             return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(standby, mark, nowNs);
         }
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
@@ -96,15 +100,18 @@ final class Failover {
         return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
     }
 
-    private void doubt(@Nullable Line server, long nowNs) {
+    private void doubt(@Nullable Line server, @Nullable Line standby, long nowNs) {
         soundAgainNs = 0;
         if (!inDoubt) {
             inDoubt = true;
             coverAfresh();
         }
         if (server != null && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
-            // If it is our address that has changed, or our seat that has ended, a ping finds that out.
-            server.pingBy(server.heardNs() + server.slackNs());
+            // A ping finds out whether our address has changed or our seat has ended. But a server that is merely
+            // late must not get thousands of them, and a standby notices a new address just as well.
+            long waitNs = standby == null ? PING_ALONE_AFTER_NS : PING_AFTER_NS;
+            long scatteredNs = server.promisedByNs() + waitNs + Math.floorMod(server.id, waitNs);
+            server.pingBy(Math.max(scatteredNs, server.pongedNs() + PING_AGAIN_AFTER_NS));
         }
     }
 
@@ -112,7 +119,7 @@ final class Failover {
         boolean answered = nowNs < standby.promisedByNs();
         if (nowNs >= coverAtNs + (answered && coverAtNs != 0 ? RENEW_COVER_NS : 0)) {
             standby.send(new Request.Cover(mark));
-            coverAgainNs = answered ? COVER_AGAIN_NS : Math.min(coverAgainNs * 5 / 4, RENEW_COVER_NS);
+            coverAgainNs = answered ? COVER_AGAIN_NS : Math.min(coverAgainNs * 3 / 2, RENEW_COVER_NS);
             coverAtNs = nowNs + Math.max(coverAgainNs, standby.rttNs() / 3);
         }
         return answered ? Math.min(standby.promisedByNs(), coverAtNs + RENEW_COVER_NS) : coverAtNs;

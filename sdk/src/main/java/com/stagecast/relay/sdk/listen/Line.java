@@ -12,11 +12,11 @@ import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A listener's session with one voice server, from the first probe on, and what that server has shown of itself. */
@@ -25,7 +25,10 @@ final class Line {
     private static final long PING_INTERVAL_NS = 3 * Timing.SECOND;
 
     private static final long PING_AGAIN_NS = 60 * Timing.MS;
-    private static final long LONGEST_PING_AGAIN_NS = 400 * Timing.MS;
+    private static final long LONGEST_PING_AGAIN_NS = 600 * Timing.MS;
+
+    /** The first audio after a slow handshake cannot be dated until a ping has been answered. */
+    private static final long FIRST_AUDIO_NS = 250 * Timing.MS;
 
     /** On a link of up to 20 ms: a 35 ms promise, this, and a round trip to the standby come to 80 ms. */
     private static final long NEAR_SLACK_NS = 25 * Timing.MS;
@@ -49,6 +52,9 @@ final class Line {
     private @Nullable AudioKeys keys;
     private long helloNs;
     private long heardNs;
+    private long pongedNs;
+    private long busyUntilNs;
+    private int busyAnswers;
     private long pingAtNs;
     private long pingAgainNs = PING_AGAIN_NS;
     private long unansweredSinceNs;
@@ -95,9 +101,23 @@ final class Line {
         return session != null;
     }
 
-    /** How long the server asked us to stay away, or 0. */
-    long busyForNs() {
-        return dialer == null ? 0 : dialer.busyForNs();
+    /** How often the server has answered the handshake by saying that it is busy. */
+    int busyAnswers() {
+        return busyAnswers;
+    }
+
+    /** Whether the server was still busy at the turn that it gave us, and a second wait is over. */
+    boolean hasWaitedInVain(long nowNs) {
+        return keys == null && busyAnswers > 1 && nowNs >= busyUntilNs;
+    }
+
+    /** The handshake rests until then, as the server asked. */
+    long busyUntilNs() {
+        return busyUntilNs;
+    }
+
+    long pongedNs() {
+        return pongedNs;
     }
 
     long heardNs() {
@@ -142,13 +162,18 @@ final class Line {
 
     /** For how long a handshake or a ping has gone unanswered. */
     long unansweredNs(long nowNs) {
-        long sinceNs = keys == null ? heardNs : unansweredSinceNs;
+        long sinceNs = keys == null ? Math.max(heardNs, busyUntilNs) : unansweredSinceNs;
         return sinceNs == 0 ? 0 : nowNs - sinceNs;
     }
 
     void onHandshake(int type, Reader in) {
         if (dialer != null) {
             dialer.onDatagram(type, in);
+            if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
+                long forNs = dialer.busyForNs();
+                busyUntilNs = env.nowNs() + forNs + env.random().nextLong(forNs / 8);
+                busyAnswers++;
+            }
             Certificate peer = dialer.peer();
             if (session == null && peer != null) {
                 session = dialer.session();
@@ -156,7 +181,7 @@ final class Line {
                 cell = peer.cell();
                 helloNs = env.nowNs();
                 heardNs = helloNs;
-                rttNs = helloNs - dialedNs;
+                rttNs = Math.max(0, helloNs - Math.max(dialedNs, busyUntilNs));
                 lastRttNs = rttNs;
             }
         }
@@ -178,12 +203,13 @@ final class Line {
         keys = welcome.keys();
         clock.onAnswer(helloNs, welcome.helloUs(), nowNs);
         if (welcome.joined() != null) {
-            promisedByNs = nowNs + slackNs(); // a first beacon is right behind
+            promisedByNs = nowNs + rttNs + FIRST_AUDIO_NS;
         }
     }
 
     void onPong(Reply.Pong pong, long nowNs) {
         long askedNs = Math.min(pong.askedNs(), nowNs);
+        pongedNs = nowNs;
         clock.onAnswer(askedNs, pong.serverUs(), nowNs);
         // The lesser of two samples follows a change of network, but not one stall.
         rttNs = Math.min(nowNs - askedNs, lastRttNs);
@@ -235,7 +261,10 @@ final class Line {
 
     /** Repeats the handshake if it is due, and returns when that or a ping is next due. */
     long onTick() {
-        return keys != null ? pingAtNs : Objects.requireNonNull(dialer).onTick();
+        if (dialer == null) {
+            return pingAtNs;
+        }
+        return env.nowNs() < busyUntilNs ? busyUntilNs : dialer.onTick();
     }
 
     /** Before the hello there is no session, and nothing goes. */

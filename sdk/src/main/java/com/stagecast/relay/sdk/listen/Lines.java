@@ -87,6 +87,14 @@ final class Lines {
         }
     }
 
+    /** One server has seen us at a new address, so the other must be shown it too. */
+    void onNewAddress(Line challenger) {
+        Line other = challenger == server ? standby : server;
+        if (other != null) {
+            other.pingBy(0);
+        }
+    }
+
     /** Voids what is known of every server's clock, and asks again. */
     void onSleep(long nowNs) {
         for (Line line : new Line[] {server, standby, former}) {
@@ -112,7 +120,8 @@ final class Lines {
             hangUp(former);
             former = null;
         }
-        if (standby != null && (standby.busyForNs() > 0 || standby.unansweredNs(nowNs) >= STANDBY_DEAD_AFTER_NS)) {
+        if (standby != null
+                && (standby.hasWaitedInVain(nowNs) || standby.unansweredNs(nowNs) >= STANDBY_DEAD_AFTER_NS)) {
             hangUp(standby);
             drop(standby, nowNs);
         }

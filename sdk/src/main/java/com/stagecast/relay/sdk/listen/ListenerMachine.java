@@ -24,7 +24,7 @@ public final class ListenerMachine implements Machine {
     /** Within this, a failover is not worth telling the application about. */
     private static final long RECONNECTING_AFTER_NS = 400 * Timing.MS;
 
-    private static final long SEARCH_WITHOUT_STANDBY_NS = 100 * Timing.MS;
+    private static final long SEARCH_WITHOUT_STANDBY_NS = 250 * Timing.MS;
     private static final long SEARCH_DESPITE_STANDBY_NS = 300 * Timing.MS;
 
     /** A cell that answers but delivers nothing is left after this and up to a second more, which scatters its crowd. */
@@ -196,6 +196,7 @@ public final class ListenerMachine implements Machine {
             startMove(move.leaveCell(), nowNs);
         } else if (reply instanceof Reply.Challenge challenge) {
             line.send(new Request.Proof(challenge.nonce()));
+            lines.onNewAddress(line);
             failover.coverAfresh();
         } else if (reply instanceof Reply.End end) {
             onEnd(line, end, nowNs);
@@ -315,7 +316,8 @@ public final class ListenerMachine implements Machine {
         Line server = lines.server();
         Line standby = lines.standby();
         long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs;
-        boolean cellAnswers = answers(standby, nowNs) || (server != null && server.isUnfed(nowNs));
+        boolean serverAnswers = server != null && silentNs > 0 && server.heardNs() > silentSinceNs;
+        boolean cellAnswers = answers(standby, nowNs) || (serverAnswers && answers(server, nowNs));
         if (seating == null) {
             return Search.Goal.ANY_SERVER;
         } else if (moving && leavingCell && server != null) {

@@ -5,7 +5,6 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
-import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Ticket;
 import com.stagecast.relay.protocol.time.Jitter;
@@ -59,6 +58,7 @@ final class Search implements Locator.Events {
     private long mayHaveJoinedUntilNs;
     private long unknownRoomSinceNs;
     private int failures;
+    private int busyAnswersShown;
     private boolean tokenDoubted;
 
     enum Goal {
@@ -179,13 +179,17 @@ final class Search implements Locator.Events {
         if (nowNs >= askAtNs) {
             ask(nowNs);
         }
-        if (line != null && line.busyForNs() > 0 && !line.hasSaidHello()) {
-            onRefused(Reason.OVERLOADED, line.busyForNs(), nowNs);
-        } else if (line != null && nowNs >= giveUpNs(line)) {
-            long busyForNs = line.busyForNs();
-            onSetback.accept(busyForNs > 0 ? Cause.OVERLOADED : Cause.UNREACHABLE, false);
+        if (line != null && line.busyAnswers() > busyAnswersShown) {
+            busyAnswersShown = line.busyAnswers();
+            onSetback.accept(Cause.OVERLOADED, false);
+        }
+        if (line != null && line.hasWaitedInVain(nowNs)) {
             hangUp();
-            dialNext(busyForNs);
+            dialNext(0);
+        } else if (line != null && nowNs >= giveUpNs(line)) {
+            hangUp();
+            onSetback.accept(Cause.UNREACHABLE, false);
+            dialNext(0);
         }
         long dueNs = Math.min(askAtNs, locator.onTick());
         if (line == null) {
@@ -256,6 +260,7 @@ final class Search implements Locator.Events {
             return;
         }
         line = new Line(env, relay.trust(), candidates.get(0), "", greet(usesTicket()));
+        busyAnswersShown = 0;
         candidates = candidates.subList(1, candidates.size());
     }
 
@@ -272,9 +277,8 @@ final class Search implements Locator.Events {
     }
 
     private long giveUpNs(Line dialled) {
-        return dialled.hasSaidHello()
-                ? Math.min(dialled.heardNs() + ANSWER_WAIT_NS, dialled.dialedNs + Acceptor.COOKIE_PERIOD_NS)
-                : dialled.dialedNs + offerWaitNs;
+        long waitNs = dialled.hasSaidHello() ? ANSWER_WAIT_NS : offerWaitNs;
+        return Math.max(dialled.heardNs(), dialled.busyUntilNs()) + waitNs;
     }
 
     private long pauseNs(long atLeastNs) {
