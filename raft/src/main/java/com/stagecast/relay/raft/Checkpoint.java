@@ -4,7 +4,9 @@ import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Impairment;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -24,6 +26,9 @@ final class Checkpoint {
     /** Ratis lets go of its own lock between checking an append and making it, so a vote could slip in between. */
     private final Object inbound = new Object();
 
+    /** The threads that are waiting for a vote, each with its term. Ratis makes new ones for each round. */
+    private final Map<Thread, Long> asking = new ConcurrentHashMap<>();
+
     private long electionTerm;
     private long electionStartNs;
 
@@ -36,7 +41,13 @@ final class Checkpoint {
         long startNs = request.getPreVote() ? System.nanoTime() : startOfElection(request.getCandidateTerm());
         impairment.beforeExchange(request.getServerRequest().getReplyId().toStringUtf8());
         checkVote(request);
-        RequestVoteReplyProto reply = voter.requestVote(request);
+        RequestVoteReplyProto reply;
+        asking.put(Thread.currentThread(), request.getCandidateTerm());
+        try {
+            reply = voter.requestVote(request);
+        } finally {
+            asking.remove(Thread.currentThread());
+        }
         if (System.nanoTime() - startNs > Gate.VOTE_LIFE.toNanos()) {
             throw new IOException("the vote came too late to count");
         }
@@ -59,6 +70,14 @@ final class Checkpoint {
     RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
         hear(request.getServerRequest());
         checkVote(request);
+        if (!request.getPreVote()) {
+            // Ratis answers only once its own campaign has ended, which would wait for a member that is frozen.
+            asking.forEach((thread, term) -> {
+                if (term < request.getCandidateTerm()) {
+                    thread.interrupt();
+                }
+            });
+        }
         synchronized (inbound) {
             return self.requestVote(request);
         }

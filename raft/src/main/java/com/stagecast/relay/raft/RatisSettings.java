@@ -36,7 +36,7 @@ final class RatisSettings {
         GrpcConfigKeys.Server.setHeartbeatChannel(settings, false);
         Log.Appender.setWaitTimeMin(settings, TimeDuration.ZERO);
         // By default, resends to a follower that was down back off to 5 s.
-        settings.set(Log.Appender.RETRY_POLICY_KEY, "1ms,10,200ms,1000000000");
+        settings.set(Log.Appender.RETRY_POLICY_KEY, "1ms,10,100ms,1000000000");
         // Commands carry their own request ids, and nothing is ever resubmitted under the same call id.
         RaftServerConfigKeys.RetryCache.setExpiryTime(settings, TimeDuration.ONE_SECOND);
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -77,7 +80,7 @@ final class Transport implements ServerFactory {
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
         RaftServer inbound = proxy(RaftServer.class, (method, arguments) -> switch (method.getName()) {
             case "requestVote" -> checkpoint.vote((RequestVoteRequestProto) arguments[0], server);
-            case "appendEntriesAsync" -> checkpoint.append((AppendEntriesRequestProto) arguments[0], server);
+            case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0], server);
             case "installSnapshot" -> install((InstallSnapshotRequestProto) arguments[0], server);
             default -> method.invoke(server, arguments);
         });
@@ -87,6 +90,21 @@ final class Transport implements ServerFactory {
                 (method, arguments) -> method.getName().equals("requestVote")
                         ? askForVote((RequestVoteRequestProto) arguments[0])
                         : method.invoke(services(), arguments));
+    }
+
+    /** Ratis backs over entries that conflict one at a time, with a pause for each. This skips all that a leader can leave. */
+    private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request, RaftServer server)
+            throws IOException {
+        return checkpoint.append(request, server).thenApply(reply -> {
+            long next = reply.getNextIndex();
+            boolean conflict = reply.getResult() == AppendResult.INCONSISTENCY
+                    && request.hasPreviousLog()
+                    && next == request.getPreviousLog().getIndex();
+            long skipTo = Math.max(reply.getFollowerCommit() + 1, next - Proposals.MAX_IN_FLIGHT);
+            return conflict && skipTo < next
+                    ? reply.toBuilder().setNextIndex(skipTo).build()
+                    : reply;
+        });
     }
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer server)

@@ -73,10 +73,22 @@ class ReplicationTest {
             TestMember old = group.write("before");
             group.isolate(old.name);
 
-            assertThat(old.submit("alone").join()).isNotInstanceOf(Outcome.Applied.class);
+            List<CompletableFuture<Outcome>> alone = IntStream.range(0, Proposals.MAX_IN_FLIGHT)
+                    .mapToObj(_ -> old.submit("alone"))
+                    .toList();
+            assertThat(alone).noneMatch(outcome -> outcome.join() instanceof Outcome.Applied);
             assertThat(group.leader().lines()).contains("before");
+            TestMember second = group.leader();
+            IntStream.range(0, Proposals.MAX_IN_FLIGHT)
+                    .mapToObj(_ -> second.submit("after"))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            // A third leader starts looking for common ground from the end of its log.
             group.write("after");
+            group.isolate(second.name);
             group.reconnect(old.name);
+            group.write("third");
+            group.reconnect(second.name);
             assertThat(group.settledLines()).contains("before", "after").doesNotContain("alone");
         }
     }
