@@ -10,10 +10,12 @@ import com.stagecast.relay.raft.net.Call;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.DataDirectory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -38,12 +40,15 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a Ratis server, from a checked directory and a closed gate to a fault or a stop. Any thread may call it. */
 final class Engine implements AutoCloseable {
     private static final long TRANSFER_LIMIT_MS = 1000;
+private static final Duration CLOSE_POLL = Duration.ofMillis(100);
+private static final int CLOSE_POLLS = 100;
 
     final Gate gate;
     final Applier applier;
@@ -200,6 +205,10 @@ final class Engine implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        server.close();
+server.close();
+// If Ratis had begun to close by itself, that call does not wait for it to let go of the files.
+for (int i = 0; i < CLOSE_POLLS && info().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
+LockSupport.parkNanos(CLOSE_POLL.toNanos());
+}
     }
 }
