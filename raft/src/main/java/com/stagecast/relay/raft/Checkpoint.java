@@ -120,28 +120,30 @@ final class Checkpoint {
             throw new IOException("the sender no longer leads");
         }
         synchronized (inbound) {
-            makeWayFor(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()), self.getDivision(self.getGroupIds().iterator().next()));
-return self.installSnapshot(request);
+            makeWayFor(
+                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()),
+                    self.getDivision(self.getGroupIds().iterator().next()));
+            return self.installSnapshot(request);
         }
     }
 
-/**
- * Ratis installs a snapshot as if the log ended before it, and drops the writes that are still queued. A snapshot's last
- * entry is committed: a log that has it needs no snapshot, and one that has another there is wrong from there on.
- */
-private static void makeWayFor(TermIndex snapshotEnd, RaftServer.Division self) throws IOException {
-RaftLog log = self.getRaftLog();
-TermIndex last = log.getLastEntryTermIndex();
-if (self.getInfo().isLeader() || (last != null && last.getIndex() > log.getFlushIndex())) {
-throw new IOException("this member is still writing its log");
-}
-TermIndex own = log.getTermIndex(snapshotEnd.getIndex());
-if (snapshotEnd.equals(own)) {
-log.updateCommitIndex(snapshotEnd.getIndex(), snapshotEnd.getTerm(), false);
-} else if (own != null) {
-log.truncate(snapshotEnd.getIndex()).join();
-}
-}
+    /**
+     * Ratis installs a snapshot as if the log ended before it, and drops the writes that are still queued. A snapshot's last
+     * entry is committed: a log that has it needs no snapshot, and one that has another there is wrong from there on.
+     */
+    private static void makeWayFor(TermIndex snapshotEnd, RaftServer.Division self) throws IOException {
+        RaftLog log = self.getRaftLog();
+        TermIndex last = log.getLastEntryTermIndex();
+        if (self.getInfo().isLeader() || (last != null && last.getIndex() > log.getFlushIndex())) {
+            throw new IOException("this member is still writing its log");
+        }
+        TermIndex own = log.getTermIndex(snapshotEnd.getIndex());
+        if (snapshotEnd.equals(own)) {
+            log.updateCommitIndex(snapshotEnd.getIndex(), snapshotEnd.getTerm(), false);
+        } else if (own != null) {
+            log.truncate(snapshotEnd.getIndex()).join();
+        }
+    }
 
     private void hear(RaftRpcRequestProto call) throws IOException {
         impairment.beforeExchange(call.getRequestorId().toStringUtf8());

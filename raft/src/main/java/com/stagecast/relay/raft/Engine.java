@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
 /** One life of a Ratis server, from a checked directory and a closed gate to a fault or a stop. Any thread may call it. */
 final class Engine implements AutoCloseable {
     private static final long TRANSFER_LIMIT_MS = 1000;
-private static final Duration CLOSE_POLL = Duration.ofMillis(100);
-private static final int CLOSE_POLLS = 100;
+    private static final Duration CLOSE_POLL = Duration.ofMillis(100);
+    private static final int CLOSE_POLLS = 100;
 
     final Gate gate;
     final Applier applier;
@@ -205,10 +205,10 @@ private static final int CLOSE_POLLS = 100;
 
     @Override
     public void close() throws IOException {
-server.close();
-// If Ratis had begun to close by itself, that call does not wait for it to let go of the files.
-for (int i = 0; i < CLOSE_POLLS && info().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
-LockSupport.parkNanos(CLOSE_POLL.toNanos());
-}
+        server.close();
+        // If Ratis had begun to close by itself, that call does not wait for it to let go of the files.
+        for (int i = 0; i < CLOSE_POLLS && info().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
+            LockSupport.parkNanos(CLOSE_POLL.toNanos());
+        }
     }
 }

@@ -84,6 +84,17 @@ class StoredFormatTest {
     }
 
     @Test
+    void damageThatTheOtherFilesMakeUpForCostsNothing() throws IOException {
+        long lastIndex = repair().last().getIndex();
+        for (String name : List.of("log_22-28", "snapshot.1_36")) {
+            Disks.copy(FIXTURE.resolve("member"), disk);
+            Disks.corrupt(Disks.files(disk, name).getFirst(), 0.5);
+
+            assertThat(repair().last().getIndex()).as(name).isEqualTo(lastIndex);
+        }
+    }
+
+    @Test
     void repairLeavesAnUnbrokenHistoryAndOwnsUpToAllButALastEntry() throws IOException {
         long lastIndex = repair().last().getIndex();
         for (int seed = 0; seed < 200; seed++) {

@@ -135,6 +135,8 @@ public final class UpCommand implements Callable<Integer> {
         out.print("""
                   ./stagecast room create final
                   ./stagecast floor grant final caster
+                  ./stagecast listen --room final --out heard.opus
+                  ./stagecast speak --room final speech.opus
                   ./stagecast cluster status
                   ./stagecast token --room final --sub fan
                   ./stagecast down

@@ -105,7 +105,9 @@ public final class Repair {
     private boolean isSuperseded(Segment segment) {
         long at = snapshotEnd.getIndex() - segment.first();
         if (at >= segment.entries().size()) {
-            return segment.ending() != Ending.DAMAGED;
+            // Nobody knows where a damaged open file ended.
+            boolean endIsKnown = segment.ending() != Ending.DAMAGED || segment.last() >= segment.next();
+            return endIsKnown && segment.last() <= snapshotEnd.getIndex();
         }
         return at >= 0 && segment.entries().get((int) at).getTerm() != snapshotEnd.getTerm();
     }

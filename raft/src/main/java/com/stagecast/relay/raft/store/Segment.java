@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * The readable start of one of Ratis's log files. Ratis's own reader cannot say where the damage begins or what follows
  * it, and those tell a write that a power cut tore from a file that has rotted.
  *
+ * @param last the index that its name promises, or for the open file its last sound entry
  * @param soundBytes the length of the header and the entries
  */
-record Segment(Path file, long first, List<LogEntryProto> entries, int soundBytes, Ending ending) {
+record Segment(Path file, long first, long last, List<LogEntryProto> entries, int soundBytes, Ending ending) {
     static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
 
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
@@ -56,12 +57,14 @@ record Segment(Path file, long first, List<LogEntryProto> entries, int soundByte
             entries.add(entry);
             sound += CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
         }
+        long lastSound = first + entries.size() - 1;
+        long last = open ? lastSound : Long.parseLong(name.group(3));
         boolean padded = isZeroFrom(bytes, sound);
         boolean whole = open
                 ? padded || IntStream.range(sound, bytes.length).allMatch(at -> entryAt(bytes, at) == null)
-                : first + entries.size() - 1 == Long.parseLong(name.group(3));
+                : lastSound == last;
         Ending ending = !whole ? Ending.DAMAGED : padded ? Ending.CLEAN : Ending.TORN;
-        return new Segment(file, first, entries, sound, ending);
+        return new Segment(file, first, last, entries, sound, ending);
     }
 
     long next() {

@@ -1,0 +1,90 @@
+package com.stagecast.relay.cli.audio;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.cli.ogg.OpusReader;
+import com.stagecast.relay.server.local.FreePorts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands as an operator types them, against a cluster of real processes. */
+class SpeechEndToEndTest {
+    private static final Path SPEECH = Path.of("src/test/resources/ogg/pause.opus");
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void stopCluster() {
+        run("down");
+    }
+
+    @Test
+    @Timeout(600)
+    void speechCrossesAClusterWhoseRegistryWasRestored() throws Exception {
+        run("up", "--cells", 1, "--port", FreePorts.forNodes(5));
+        run("room", "create", "final");
+        run("floor", "grant", "final", "caster");
+        run("records", "backup", root.resolve("backup"));
+        run("room", "create", "regretted");
+        run("down");
+        run("records", "restore", "--node", "core-2", root.resolve("backup"));
+        run("up");
+        assertThat(run("records", "status")).contains("core-1,core-2,core-3");
+        assertThat(run("room", "list")).contains("final").doesNotContain("regretted");
+
+        Path heard = root.resolve("heard.opus");
+        CompletableFuture<String> listening = CompletableFuture.supplyAsync(
+                () -> run("listen", "--room", "final", "--out", heard), Thread::startVirtualThread);
+        while (!Files.exists(heard) && !listening.isDone()) {
+            Thread.sleep(20);
+        }
+        run("speak", "--room", "final", SPEECH);
+        run("room", "end", "final");
+        listening.join();
+
+        // A busy machine may drop frames as too old, so this asks only that what came is what was spoken, in order.
+        List<String> speech = speechIn(heard);
+        assertThat(speech).isNotEmpty();
+        assertThat(speechIn(SPEECH)).containsSubsequence(speech);
+    }
+
+    /** The packets that are longer than any filling. */
+    private static List<String> speechIn(Path file) throws IOException {
+        List<String> packets = new ArrayList<>();
+        try (InputStream in = Files.newInputStream(file)) {
+            OpusReader reader = new OpusReader(in);
+            for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
+                if (packet.bytes().length > 3) {
+                    packets.add(HexFormat.of().formatHex(packet.bytes()));
+                }
+            }
+        }
+        return packets;
+    }
+
+    private String run(Object... words) {
+        String[] args = Stream.concat(Stream.of(words), Stream.of("--dir", root.resolve("cluster")))
+                .map(Object::toString)
+                .toArray(String[]::new);
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        int status = Main.commandLine().setOut(writer).setErr(writer).execute(args);
+        assertThat(status).as("%s: %s", List.of(args), output).isZero();
+        return output.toString();
+    }
+}
