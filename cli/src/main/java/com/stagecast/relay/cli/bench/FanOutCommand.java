@@ -27,6 +27,12 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(names = "--listeners", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int listeners = 1000;
 
+    @Option(names = "--client", paramLabel = "sdk|whep|websocket", description = "Default: sdk.")
+    private Trial.Client client = Trial.Client.SDK;
+
+    @Option(names = "--wave", paramLabel = "N", description = "More listeners, who join during the measurement.")
+    private int wave;
+
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
     private int seconds = 20;
 
@@ -76,7 +82,7 @@ final class FanOutCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         require(rooms >= 1 && listeners >= rooms, "--listeners and --rooms must be at least 1, with a listener a room");
-        require(seconds >= 1 && warmUpS >= 0, "--seconds must be at least 1, and --warm-up at least 0");
+        require(seconds >= 1 && warmUpS >= 0 && wave >= 0, "--seconds must be at least 1, and --warm-up and --wave at least 0");
         require(bundling.matches("[123]|auto"), "--frames-per-datagram must be 1, 2, 3 or auto");
         require(sharedSockets || listeners <= MAX_SOCKETS, "over " + MAX_SOCKETS + " listeners need --shared-sockets");
         Cpus allowed = Cpus.allowed();
@@ -84,7 +90,9 @@ final class FanOutCommand implements Callable<Integer> {
         Cpus load = loadCpus.isEmpty() ? allowed.without(server) : Cpus.parse(loadCpus);
         require(server.count() > 0 && load.count() > 0, "the server and the load each need a core");
         return FanOutBench.run(new Trial(
+                client,
                 listeners,
+                wave,
                 rooms,
                 warmUpS,
                 seconds,

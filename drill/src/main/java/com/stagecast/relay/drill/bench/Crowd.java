@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.host.swarm.SwarmClient;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
-/** Real SDK listeners on a few threads, all meant for one server. */
+/** Real listeners on a few threads, all meant for one server. */
 final class Crowd implements AutoCloseable {
     /** Joins are paced by the server, since a stampede is not what is being measured. */
     private static final int MAX_JOINING = 100;
@@ -31,22 +32,27 @@ final class Crowd implements AutoCloseable {
 
     private final List<Section> sections = new ArrayList<>();
     private final Testbed testbed;
+    private final String name;
     private final String server;
+    private final @Nullable Browsers browsers;
 
-    Crowd(Testbed testbed, String server, int threads, boolean socketEach) throws IOException {
+    Crowd(Testbed testbed, String name, String server, int threads, boolean socketEach) throws IOException {
         this.testbed = testbed;
+        this.name = name;
         this.server = server;
+        browsers = testbed.client() == Trial.Client.SDK || threads == 0 ? null : testbed.browsersOf(server);
         for (int i = 0; i < threads; i++) {
             sections.add(
                     new Section(testbed.network().swarm("listeners-" + i, socketEach), new Tally(), new ArrayList<>()));
         }
     }
 
-    /** Deals listeners round the rooms, and returns when all hear audio, or when no more are starting to. */
-    void join(int listeners, int rooms) {
+    /** Deals listeners round the rooms, and returns how many hear audio, once all do or no more are starting to. */
+    int join(int listeners, int rooms) {
         int started = 0;
         long progressNs = System.nanoTime();
-        for (int hearing = 0; hearing < listeners && System.nanoTime() - progressNs < STALLED_AFTER_NS; ) {
+        int hearing = 0;
+        while (hearing < listeners && System.nanoTime() - progressNs < STALLED_AFTER_NS) {
             for (; started < Math.min(listeners, hearing + MAX_JOINING); started++) {
                 start(started, started % rooms);
             }
@@ -57,6 +63,7 @@ final class Crowd implements AutoCloseable {
                     .sum();
             progressNs = hearing > before ? System.nanoTime() : progressNs;
         }
+        return hearing;
     }
 
     void count(long fromNs, long untilNs) {
@@ -85,16 +92,25 @@ final class Crowd implements AutoCloseable {
     @Override
     public void close() {
         sections.forEach(section -> section.swarm().close());
+        if (browsers != null) {
+            browsers.close();
+        }
     }
 
     private void start(int number, int room) {
         Section section = sections.get(number % sections.size());
         Ear ear = new Ear(section.tally(), room, server);
-        String token = testbed.token(server + "-" + number, room, Claims.Access.LISTENER);
+        String token = testbed.token(name + "-" + number, room, Claims.Access.LISTENER);
         section.swarm().post(() -> {
             section.ears().add(ear);
-            SwarmClient client = section.swarm().open();
-            client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));
+            if (browsers == null) {
+                SwarmClient client = section.swarm().open();
+                client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));
+            } else if (testbed.client() == Trial.Client.WHEP) {
+                browsers.listenByWhep(token, section.swarm(), ear);
+            } else {
+                browsers.listenByWebSocket(token, section.swarm(), ear);
+            }
         });
     }
 

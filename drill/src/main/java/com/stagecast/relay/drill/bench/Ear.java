@@ -31,7 +31,16 @@ final class Ear implements ListenerEvents {
 
     @Override
     public void onFrame(Frame frame) {
-        ByteBuffer payload = ByteBuffer.wrap(frame.payload());
+        check(ByteBuffer.wrap(frame.payload()));
+    }
+
+    /** For a browser, which is seated on the server that it called. */
+    void onPayload(byte[] payload) {
+        onThatServer = true;
+        check(ByteBuffer.wrap(payload));
+    }
+
+    private void check(ByteBuffer payload) {
         if (!Payload.isIntact(payload, room) || Payload.number(payload) <= lastNumber) {
             tally.wrong++;
             return;

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
@@ -80,24 +81,44 @@ public final class FanOutBench {
     private String play() throws IOException {
         int threads = Math.clamp(trial.listeners() / 1000, 1, trial.loadCpus().count());
         try (Swarm casters = testbed.network().swarm("casters", false);
-                Crowd crowd = new Crowd(testbed, Testbed.SERVER, threads, trial.socketEach());
-                Crowd others = new Crowd(testbed, Testbed.OTHER_SERVER, trial.standbys() ? threads : 0, false)) {
+                Crowd crowd = new Crowd(testbed, "seated", Testbed.SERVER, threads, trial.socketEach());
+                Crowd wave = new Crowd(testbed, "wave", Testbed.SERVER, Math.min(1, trial.wave()), false);
+                Crowd others = new Crowd(testbed, "other", Testbed.OTHER_SERVER, trial.standbys() ? threads : 0, false)) {
             for (int room = 0; room < trial.rooms(); room++) {
                 cast(casters, room);
             }
             System.err.println("Seating " + trial.listeners() + " listeners...");
+            // A browser calls the server that it is told to, and can be given a standby only as it joins.
+            boolean otherFirst = trial.standbys() && trial.client() != Trial.Client.SDK;
+            if (otherFirst) {
+                testbed.startOtherServer();
+            }
             crowd.join(trial.listeners(), trial.rooms());
             if (trial.standbys()) {
-                testbed.startOtherServer();
+                if (!otherFirst) {
+                    testbed.startOtherServer();
+                }
                 others.join(trial.listeners(), trial.rooms());
             }
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             testbed.scrape(Testbed.SERVER);
             Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
+            CompletableFuture<String> waved = CompletableFuture.supplyAsync(() -> joinInAWave(wave));
             String report = measure(crowd);
+            report = waved.join() + report;
             return trial.sendOnly() ? measureSendingAlone(crowd, others) + report : report;
         }
+    }
+
+    private String joinInAWave(Crowd wave) {
+        if (trial.wave() == 0) {
+            return "";
+        }
+        long startNs = System.nanoTime() + Timing.SECOND;
+        Testbed.sleepUntil(startNs);
+        int joined = wave.join(trial.wave(), trial.rooms());
+        return String.format(Locale.ROOT, "wave_joined=%d wave_s=%.1f%n", joined, (System.nanoTime() - startNs) / 1e9);
     }
 
     private void cast(Swarm casters, int room) {
@@ -129,7 +150,7 @@ public final class FanOutBench {
                         Locale.ROOT,
                         "listeners=%d standbys=%.0f rooms=%d seconds=%d transport=%s network=%s%n",
                         trial.listeners(),
-                        after.sum("standbys"),
+                        after.sum("standbys") + after.sum("whep_standing_by"),
                         trial.rooms(),
                         trial.seconds(),
                         trial.xdp() ? "xdp" : "udp",
@@ -159,7 +180,7 @@ public final class FanOutBench {
                         "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
                         delivered >= HELD_SHARE && p99Ms < HELD_P99_MS && heard.wrong() == 0,
                         p99Ms,
-                        rise("deliveries_total", before, after) / rise("audio_datagrams_total", before, after),
+                        trial.client() != Trial.Client.SDK ? 1 : rise("deliveries_total", before, after) / rise("audio_datagrams_total", before, after),
                         spent.serverNs() / 1e3 / deliveries);
     }
 

@@ -98,6 +98,14 @@ final class Testbed implements AutoCloseable {
         return network;
     }
 
+    Trial.Client client() {
+        return trial.client();
+    }
+
+    Browsers browsersOf(String server) throws IOException {
+        return new Browsers(file.node(server).url(NodeConfig.Service.EDGE), dir.authorityFile(), trial.loadCpus().count());
+    }
+
     Relay relay() {
         return relay;
     }
@@ -144,7 +152,7 @@ final class Testbed implements AutoCloseable {
 
     private static ClusterFile layOut(Trial trial, Network network) throws IOException {
         InetAddress ip = network.nodesIp();
-        Layout layout = new Layout(FreePorts.forNodes(NODES), trial.listeners())
+        Layout layout = new Layout(FreePorts.forNodes(NODES), trial.listeners() + trial.wave())
                 .add(SERVER, network.serverIp(), CELL, Lane.A, false, List.of(Role.VOICE))
                 .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
                 .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))

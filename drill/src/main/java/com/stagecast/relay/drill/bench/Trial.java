@@ -6,13 +6,16 @@ import java.util.List;
 /**
  * One run of the fan-out benchmark.
  *
+ * @param wave how many more listeners join, as fast as they are let in, while the first are measured
  * @param standbys whether a second server has as many listeners again, so that each stands by for the other's
  * @param socketEach whether each listener has a socket, rather than only an address, of its own
  * @param sendOnly whether to measure once more, with the far end of the veth pair dropping everything
  * @param serverOptions for the measured server's JVM
  */
 public record Trial(
+        Client client,
         int listeners,
+        int wave,
         int rooms,
         int warmUpS,
         int seconds,
@@ -25,6 +28,13 @@ public record Trial(
         boolean socketEach,
         boolean sendOnly,
         List<String> serverOptions) {
+
+    /** How the listeners come in. */
+    public enum Client {
+        SDK,
+        WHEP,
+        WEBSOCKET
+    }
 
     VoiceTuning tuning() {
         return new VoiceTuning(framesPerDatagram, VoiceTuning.AUTO, xdp ? Network.SERVER_INTERFACE : "");
