@@ -82,7 +82,9 @@ final class FanOutCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         require(rooms >= 1 && listeners >= rooms, "--listeners and --rooms must be at least 1, with a listener a room");
-        require(seconds >= 1 && warmUpS >= 0 && wave >= 0, "--seconds must be at least 1, and --warm-up and --wave at least 0");
+        require(
+                seconds >= 1 && warmUpS >= 0 && wave >= 0,
+                "--seconds must be at least 1, and --warm-up and --wave at least 0");
         require(bundling.matches("[123]|auto"), "--frames-per-datagram must be 1, 2, 3 or auto");
         require(sharedSockets || listeners <= MAX_SOCKETS, "over " + MAX_SOCKETS + " listeners need --shared-sockets");
         Cpus allowed = Cpus.allowed();

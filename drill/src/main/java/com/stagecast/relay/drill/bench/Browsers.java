@@ -54,7 +54,10 @@ final class Browsers implements AutoCloseable {
                 .sslProvider(SslProvider.JDK)
                 .trustManager(authority.toFile())
                 .build();
-        http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls.context()).build();
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(tls.context())
+                .build();
         sockets = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("sockets", true), NioIoHandler.newFactory());
     }
@@ -87,7 +90,8 @@ final class Browsers implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (server.getScheme().equals("https")) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), server.getHost(), server.getPort()));
+                            channel.pipeline()
+                                    .addLast(tls.newHandler(channel.alloc(), server.getHost(), server.getPort()));
                         }
                         channel.pipeline()
                                 .addLast(

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.bench;
 
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.host.swarm.SwarmClient;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Real listeners on a few threads, all meant for one server. */
 final class Crowd implements AutoCloseable {

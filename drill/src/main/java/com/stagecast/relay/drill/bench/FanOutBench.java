@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.bench;
 
-import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 
 /** Measures one real voice server behind real brokers and bridges, with every listener checked. */
 public final class FanOutBench {
@@ -83,7 +83,8 @@ public final class FanOutBench {
         try (Swarm casters = testbed.network().swarm("casters", false);
                 Crowd crowd = new Crowd(testbed, "seated", Testbed.SERVER, threads, trial.socketEach());
                 Crowd wave = new Crowd(testbed, "wave", Testbed.SERVER, Math.min(1, trial.wave()), false);
-                Crowd others = new Crowd(testbed, "other", Testbed.OTHER_SERVER, trial.standbys() ? threads : 0, false)) {
+                Crowd others =
+                        new Crowd(testbed, "other", Testbed.OTHER_SERVER, trial.standbys() ? threads : 0, false)) {
             for (int room = 0; room < trial.rooms(); room++) {
                 cast(casters, room);
             }
@@ -180,7 +181,10 @@ public final class FanOutBench {
                         "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
                         delivered >= HELD_SHARE && p99Ms < HELD_P99_MS && heard.wrong() == 0,
                         p99Ms,
-                        trial.client() != Trial.Client.SDK ? 1 : rise("deliveries_total", before, after) / rise("audio_datagrams_total", before, after),
+                        trial.client() != Trial.Client.SDK
+                                ? 1
+                                : rise("deliveries_total", before, after)
+                                        / rise("audio_datagrams_total", before, after),
                         spent.serverNs() / 1e3 / deliveries);
     }
 

@@ -103,7 +103,10 @@ final class Testbed implements AutoCloseable {
     }
 
     Browsers browsersOf(String server) throws IOException {
-        return new Browsers(file.node(server).url(NodeConfig.Service.EDGE), dir.authorityFile(), trial.loadCpus().count());
+        return new Browsers(
+                file.node(server).url(NodeConfig.Service.EDGE),
+                dir.authorityFile(),
+                trial.loadCpus().count());
     }
 
     Relay relay() {

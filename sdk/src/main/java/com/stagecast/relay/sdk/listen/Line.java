@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -171,7 +172,7 @@ final class Line {
             dialer.onDatagram(type, in);
             if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
                 long forNs = dialer.busyForNs();
-                busyUntilNs = env.nowNs() + forNs + env.random().nextLong(forNs / 8);
+                busyUntilNs = env.nowNs() + forNs + Jitter.below(env, forNs / 8);
                 busyAnswers++;
             }
             Certificate peer = dialer.peer();
