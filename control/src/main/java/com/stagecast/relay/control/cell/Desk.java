@@ -30,10 +30,15 @@ final class Desk {
     private final Committer committer;
     private final Set<Request> submitted = new HashSet<>();
     private final Map<String, List<Seat.At>> oldestNotices = new HashMap<>();
+    private final Map<Request, DirectoryMessage.Batch> early = new HashMap<>(); // overtook the one before
     private final Writer out = new Writer();
 
     /** A batch, or with number 0 an opening under a nonce. */
-    private record Request(String server, long tenureOrNonce, long number) {}
+    private record Request(String server, long tenureOrNonce, long number) {
+        static Request near(Link server, DirectoryMessage.Batch batch, int distance) {
+            return new Request(server.node(), batch.tenure(), batch.number() + distance);
+        }
+    }
 
     Desk(Env env, Directory directory, Committer committer) {
         this.env = env;
@@ -48,6 +53,12 @@ final class Desk {
             case DirectoryMessage.Batch batch -> onBatch(server, batch);
             default -> throw new MalformedException("not a message for a directory");
         }
+    }
+
+    /** Forgets what was kept for servers that may have gone. Those that have not will send it again. */
+    void onRound() {
+        early.clear();
+        oldestNotices.keySet().removeIf(server -> directory.tenure(server) == null);
     }
 
     void tellReplaced(Link server, List<Seat.At> winners) {
@@ -97,12 +108,22 @@ final class Desk {
             answer(server, batch);
         } else if (tenure != null && batch.number() > tenure.lastBatch() + DirectoryMessage.WINDOW) {
             env.counters().dropped("batch_beyond_window").increment();
+        } else if (tenure != null
+                && batch.number() > tenure.lastBatch() + 1
+                && !submitted.contains(Request.near(server, batch, -1))) {
+            early.put(Request.near(server, batch, 0), batch);
         } else {
-            submit(
-                    new Request(server.node(), batch.tenure(), batch.number()),
-                    new Command.Batch(server.node(), batch.tenure(), batch.number(), batch.seats()),
-                    () -> answer(server, batch));
+            for (var next = batch; next != null; next = early.remove(Request.near(server, next, 1))) {
+                submit(server, next);
+            }
         }
+    }
+
+    private void submit(Link server, DirectoryMessage.Batch batch) {
+        submit(
+                Request.near(server, batch, 0),
+                new Command.Batch(server.node(), batch.tenure(), batch.number(), batch.seats()),
+                () -> answer(server, batch));
     }
 
     /** It checks only what keeps the state and the answers within their bounds. */
@@ -111,7 +132,7 @@ final class Desk {
                 && asked.seat().participant().length() <= Names.MAX_BYTES;
     }
 
-    /** Says nothing of a batch that went in ahead of a lost one. It was not applied, and will come again. */
+    /** Says nothing of a batch that went in ahead of one that the log lost. It was not applied, and will come again. */
     private void answer(Link server, DirectoryMessage.Batch batch) {
         Tenure tenure = tenureOf(server, batch);
         if (tenure == null) {

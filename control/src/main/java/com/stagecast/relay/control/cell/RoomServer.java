@@ -85,6 +85,7 @@ public final class RoomServer implements Machine, CellRecords {
         if (now >= roundAtNs) {
             roundAtNs = now + Upkeep.ROUND_NS;
             upkeep.onRound(log.isLeader());
+            desk.onRound();
             fedServers.removeIf(server -> directory.tenure(server) == null);
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());

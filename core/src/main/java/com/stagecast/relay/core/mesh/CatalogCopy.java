@@ -8,7 +8,9 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,11 @@ final class CatalogCopy {
 
     private @Nullable Link source;
     private List<Entry> received = new ArrayList<>();
+    private final Map<Integer, Page> early = new HashMap<>(); // pages that overtook others, by their first entry
     private long receivedVersion;
     private long receivedAtNs;
+
+    private record Page(List<Entry> entries, boolean endsBurst) {}
 
     CatalogCopy(Env env, Catalog catalog, BiConsumer<Long, List<Entry>> onWhole) {
         this.env = env;
@@ -82,19 +87,30 @@ final class CatalogCopy {
         int total = in.count();
         int first = in.count();
         boolean endsBurst = in.bool();
-        if (first == 0
+        if (first < total
                 && version > catalog.version()
                 && (source == null || (source == link && version != receivedVersion))) {
             source = link;
             received = new ArrayList<>();
+            early.clear();
             receivedVersion = version;
+            receivedAtNs = env.nowNs();
         }
-        if (source != link || version != receivedVersion || first != received.size()) {
+        if (source != link || version != receivedVersion || first < received.size()) {
             return;
         }
-        receivedAtNs = env.nowNs();
+        List<Entry> entries = new ArrayList<>();
         while (in.remaining() > 0) {
-            received.add(Entry.read(in));
+            entries.add(Entry.read(in));
+        }
+        if (first == received.size() || early.size() < 2 * PAGES_PER_ASK) {
+            early.put(first, new Page(entries, endsBurst));
+        }
+        boolean burstIsIn = false;
+        for (Page page = early.remove(received.size()); page != null; page = early.remove(received.size())) {
+            received.addAll(page.entries());
+            receivedAtNs = env.nowNs();
+            burstIsIn |= page.endsBurst();
         }
         if (received.size() >= total) {
             if (version > catalog.version()) {
@@ -102,7 +118,7 @@ final class CatalogCopy {
             }
             source = null;
             received = new ArrayList<>();
-        } else if (endsBurst) {
+        } else if (burstIsIn) {
             askForMore(link);
         }
     }

@@ -70,10 +70,8 @@ public final class JwksTokens implements Tokens {
         if (ms(set.getNotBeforeTime()) > wallMs + Claims.LEEWAY_MS) {
             throw new BadTokenException("the token is not valid yet");
         }
-        // Removing a participant bars the tokens issued until then, which one from the future would escape.
-        if (ms(set.getIssueTime()) > wallMs + Claims.LEEWAY_MS) {
-            throw new BadTokenException("the token's 'iat' is in the future; it counts seconds");
-        }
+        // Our clock may be what is wrong, so a token from the future is let in. But it must not outlast a removal.
+        long issuedAtMs = ms(set.getIssueTime()) > wallMs + Claims.LEEWAY_MS ? 0 : ms(set.getIssueTime());
         Claims.Access access = switch (required("role", set.getStringClaim("role"))) {
             case "listener" -> Claims.Access.LISTENER;
             case "speaker" -> Claims.Access.SPEAKER;
@@ -85,7 +83,7 @@ public final class JwksTokens implements Tokens {
                 Names.participant(required("sub", set.getSubject())),
                 room == null && access == Claims.Access.ADMIN ? "" : Names.room(required("room", room)),
                 access,
-                ms(set.getIssueTime()),
+                issuedAtMs,
                 ms(required("exp", set.getExpirationTime())));
     }
 

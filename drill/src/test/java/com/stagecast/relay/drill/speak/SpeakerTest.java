@@ -44,10 +44,7 @@ class SpeakerTest {
         stage.cluster.nodes(Role.BROKER).forEach(broker -> broker.process().stepWallClock(-3_600_000));
         stage.run(awaySeconds * SECOND);
         long backNs = stage.now();
-        // Issued long ago, since a broker refuses a token from its own future.
-        long nowMs = stage.cluster.wallMs();
-        Claims claims = new Claims("ann", Stage.ROOM, Claims.Access.SPEAKER, nowMs - 7_200_000, nowMs + 60_000);
-        Stage.Caster after = stage.new Caster(stage.cluster.token(claims), SpeakerOptions.DEFAULT);
+        Stage.Caster after = stage.ann(SpeakerOptions.DEFAULT);
         stage.run(2 * SECOND);
 
         List<Long> played = stage.finish(after);

@@ -13,9 +13,11 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class Outbox {
     private final SequencedSet<Seat> changed = new LinkedHashSet<>();
     private final Set<Seat> told = new HashSet<>();
     private final Deque<Batch> unanswered = new ArrayDeque<>();
+    private final Map<Long, List<Long>> earlyAnswers = new HashMap<>();
     private final Writer out = new Writer();
     private @Nullable Link leader;
     private long availableUntilNs;
@@ -136,19 +139,23 @@ final class Outbox {
         }
     }
 
-    /** An answer that overtakes another is dropped, and comes again with the next resend. */
+    /** Answers are taken in order, so one that overtakes another waits for it. */
     private void onCommitted(Committed answer) {
-        Batch batch = unanswered.peekFirst();
-        if (batch == null
-                || batch.number() != answer.number()
-                || batch.seats().size() != answer.verdicts().size()) {
-            return;
+        if (answer.number() > lastNumber - unanswered.size() && answer.number() <= lastNumber) {
+            earlyAnswers.put(answer.number(), answer.verdicts());
         }
-        unanswered.removeFirst();
-        resendAtNs = env.nowNs() + RESEND_NS;
-        for (int i = 0; i < batch.seats().size(); i++) {
-            if (batch.seats().get(i).generation() != 0) {
-                seats.onVerdict(batch.seats().get(i), answer.verdicts().get(i));
+        while (!unanswered.isEmpty()) {
+            Batch batch = unanswered.getFirst();
+            List<Long> verdicts = earlyAnswers.remove(batch.number());
+            if (verdicts == null || verdicts.size() != batch.seats().size()) {
+                return;
+            }
+            unanswered.removeFirst();
+            resendAtNs = env.nowNs() + RESEND_NS;
+            for (int i = 0; i < verdicts.size(); i++) {
+                if (batch.seats().get(i).generation() != 0) {
+                    seats.onVerdict(batch.seats().get(i), verdicts.get(i));
+                }
             }
         }
     }
@@ -160,6 +167,7 @@ final class Outbox {
         lastNumber = 0;
         nonce = env.random().nextLong();
         unanswered.clear();
+        earlyAnswers.clear();
         told.clear();
         changed.clear();
         seats.all().forEach(changed::add);

@@ -91,7 +91,7 @@ public final class Peers {
     long onTick(long now, boolean feedAlive, boolean committing) {
         if (now >= reportAtNs) {
             reportAtNs = now + REPORT_NS;
-            Load load = new Load(feedAlive && mesh.catalog().version() > 0, committing, seatsTaken, crowds());
+            Load load = new Load(feedAlive, committing, seatsTaken, crowds());
             note(self.name(), load);
             load.write(out);
             mesh.links(Role.VOICE).stream().filter(Link::isDialed).forEach(peer -> peer.send(out));

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -30,19 +31,24 @@ public final class Roster {
     /** Outlasts the election of a new leader, and leaves a refused client time to try another cell. */
     private static final long JOIN_TIMEOUT_NS = 3 * Timing.SECOND;
 
+    /** A server's first room has no feed until its subscription has been answered, which may cross an ocean. */
+    private static final long FEED_GRACE_NS = 500 * Timing.MS;
+
     private final Env env;
     private final Identity identity;
+    private final Catalog catalog;
     private final Outbox outbox;
     private final Peers peers;
     private final Map<Seat, List<Claim>> claims = new LinkedHashMap<>();
     private final SequencedSet<Claim> committing = new LinkedHashSet<>();
     private List<Claim> toSign = new ArrayList<>();
     private int signing;
-    private boolean feedAlive = true;
+    private long fedUntilNs = Long.MAX_VALUE;
 
     public Roster(NodeContext context, Mesh mesh) {
         env = context.env();
         identity = context.identity();
+        catalog = mesh.catalog();
         peers = new Peers(context, mesh);
         outbox = new Outbox(env, mesh, new Outbox.Seats() {
             @Override
@@ -104,7 +110,7 @@ public final class Roster {
 
     /** A server without a feed is offered to nobody. */
     public void setFeedAlive(boolean alive) {
-        feedAlive = alive;
+        fedUntilNs = alive ? Long.MAX_VALUE : Math.min(fedUntilNs, env.nowNs() + FEED_GRACE_NS);
     }
 
     public Peers peers() {
@@ -120,6 +126,7 @@ public final class Roster {
         if (!toSign.isEmpty()) {
             sign();
         }
+        boolean feedAlive = now < fedUntilNs && catalog.version() > 0;
         return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable()));
     }
 
