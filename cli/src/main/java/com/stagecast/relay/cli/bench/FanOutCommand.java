@@ -1,7 +1,7 @@
 package com.stagecast.relay.cli.bench;
 
+import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.Cpus;
-import com.stagecast.relay.drill.bench.FanOutBench;
 import com.stagecast.relay.drill.bench.Trial;
 import com.stagecast.relay.server.config.VoiceTuning;
 import java.io.IOException;
@@ -91,7 +91,7 @@ final class FanOutCommand implements Callable<Integer> {
         Cpus server = serverCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(serverCpus);
         Cpus load = loadCpus.isEmpty() ? allowed.without(server) : Cpus.parse(loadCpus);
         require(server.count() > 0 && load.count() > 0, "the server and the load each need a core");
-        return FanOutBench.run(new Trial(
+        return Bench.run(new Trial(
                 client,
                 listeners,
                 wave,
@@ -106,7 +106,8 @@ final class FanOutCommand implements Callable<Integer> {
                 standbys,
                 !sharedSockets,
                 sendOnly,
-                serverOptions));
+                serverOptions,
+                List.of()));
     }
 
     private static void require(boolean condition, String otherwise) {

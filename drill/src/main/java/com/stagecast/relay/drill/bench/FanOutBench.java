@@ -1,22 +1,16 @@
 package com.stagecast.relay.drill.bench;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.server.local.Jvm;
-import com.stagecast.relay.server.node.NodeMain;
-import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /** Measures one real voice server behind real brokers and bridges, with every listener checked. */
-public final class FanOutBench {
+final class FanOutBench {
     private static final double HELD_SHARE = 0.999;
     private static final double HELD_P99_MS = 100;
 
@@ -26,59 +20,12 @@ public final class FanOutBench {
     private final Trial trial;
     private final Testbed testbed;
 
-    private FanOutBench(Trial trial, Testbed testbed) {
+    FanOutBench(Trial trial, Testbed testbed) {
         this.trial = trial;
         this.testbed = testbed;
     }
 
-    /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
-    public static int run(Trial trial) throws IOException {
-        Jvm jvm = Jvm.LOADED
-                .with("-Xmx3g")
-                .running(FanOutBench.class)
-                .under(trial.loadCpus().pin())
-                .owned();
-        if (trial.veth()) {
-            boolean root = new UnixSystem().getUid() == 0;
-            jvm = jvm.under(root ? List.of("unshare", "--net") : List.of("unshare", "--net", "--map-root-user"));
-        }
-        Process process = jvm.builder(new ObjectMapper().writeValueAsString(trial))
-                .inheritIO()
-                .start();
-        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
-        return process.onExit().join().exitValue();
-    }
-
-    public static void main(String[] args) {
-        NodeMain.exitWithOwner();
-        try {
-            runHere(new ObjectMapper().readValue(args[0], Trial.class));
-        } catch (IOException | UncheckedIOException e) {
-            System.err.println("stagecast bench: " + e.getMessage());
-            System.exit(1);
-        }
-        System.exit(0);
-    }
-
-    private static void runHere(Trial trial) throws IOException {
-        try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback();
-                Testbed testbed = new Testbed(trial, network)) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(testbed)));
-            System.err.println("Starting the cluster...");
-            testbed.start();
-            System.out.print(new FanOutBench(trial, testbed).play());
-        }
-    }
-
-    private static void cleanUp(Testbed testbed) {
-        try {
-            testbed.close();
-        } catch (IOException e) {
-            System.err.println("stagecast bench: " + e.getMessage());
-        }
-    }
-
-    private String play() throws IOException {
+    String play() throws IOException {
         int threads = Math.clamp(trial.listeners() / 1000, 1, trial.loadCpus().count());
         try (Swarm casters = testbed.network().swarm("casters", false);
                 Crowd crowd = new Crowd(testbed, "seated", Testbed.SERVER, threads, trial.socketEach());

@@ -1,16 +1,18 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.VoiceTuning;
 import java.util.List;
 
 /**
- * One run of the fan-out benchmark.
+ * One run of a benchmark of one voice server.
  *
  * @param wave how many more listeners join, as fast as they are let in, while the first are measured
  * @param standbys whether a second server has as many listeners again, so that each stands by for the other's
  * @param socketEach whether each listener has a socket, rather than only an address, of its own
  * @param sendOnly whether to measure once more, with the far end of the veth pair dropping everything
  * @param serverOptions for the measured server's JVM
+ * @param joinRates the joins a second to offer in turn, or empty to measure the fan-out
  */
 public record Trial(
         Client client,
@@ -27,7 +29,28 @@ public record Trial(
         boolean standbys,
         boolean socketEach,
         boolean sendOnly,
-        List<String> serverOptions) {
+        List<String> serverOptions,
+        List<Integer> joinRates) {
+
+    public static Trial ofJoins(List<Integer> rates, int seconds, Cpus server, Cpus load) {
+        return new Trial(
+                Client.SDK,
+                ClusterFile.DEFAULT_SEATS,
+                0,
+                1,
+                seconds,
+                seconds,
+                server,
+                load,
+                VoiceTuning.AUTO,
+                false,
+                false,
+                false,
+                false,
+                false,
+                List.of(),
+                rates);
+    }
 
     /** How the listeners come in. */
     public enum Client {

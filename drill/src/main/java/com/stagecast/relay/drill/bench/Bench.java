@@ -1,0 +1,64 @@
+package com.stagecast.relay.drill.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.node.NodeMain;
+import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Gives a benchmark of one voice server its process, its network and its cluster. */
+public final class Bench {
+    private Bench() {}
+
+    /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
+    public static int run(Trial trial) throws IOException {
+        Jvm jvm = Jvm.LOADED
+                .with("-Xmx3g")
+                .running(Bench.class)
+                .under(trial.loadCpus().pin())
+                .owned();
+        if (trial.veth()) {
+            boolean root = new UnixSystem().getUid() == 0;
+            jvm = jvm.under(root ? List.of("unshare", "--net") : List.of("unshare", "--net", "--map-root-user"));
+        }
+        Process process = jvm.builder(new ObjectMapper().writeValueAsString(trial))
+                .inheritIO()
+                .start();
+        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+        return process.onExit().join().exitValue();
+    }
+
+    public static void main(String[] args) {
+        NodeMain.exitWithOwner();
+        try {
+            runHere(new ObjectMapper().readValue(args[0], Trial.class));
+        } catch (IOException | UncheckedIOException e) {
+            System.err.println("stagecast bench: " + e.getMessage());
+            System.exit(1);
+        }
+        System.exit(0);
+    }
+
+    private static void runHere(Trial trial) throws IOException {
+        try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback();
+                Testbed testbed = new Testbed(trial, network)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(testbed)));
+            System.err.println("Starting the cluster...");
+            testbed.start();
+            System.out.print(
+                    trial.joinRates().isEmpty()
+                            ? new FanOutBench(trial, testbed).play()
+                            : new JoinBench(trial, testbed).play());
+        }
+    }
+
+    private static void cleanUp(Testbed testbed) {
+        try {
+            testbed.close();
+        } catch (IOException e) {
+            System.err.println("stagecast bench: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Offers one real voice server joins at fixed rates, whether or not it keeps up. Each listener starts from the URL and
+ * a token, and leaves once it has heard a frame, so the server's time goes to joins and leaves alone.
+ */
+final class JoinBench {
+    private static final long STEP_NS = 5 * Timing.MS;
+    private static final int THREADS = 12;
+
+    /** Participants are used again in turn, long after their last visit. */
+    private static final int PARTICIPANTS = 300_000;
+
+    private final Trial trial;
+    private final Testbed testbed;
+    private final List<String> tokens;
+    private final List<Visitors> sections = new ArrayList<>();
+    private long started;
+
+    JoinBench(Trial trial, Testbed testbed) {
+        this.trial = trial;
+        this.testbed = testbed;
+        tokens = IntStream.range(0, PARTICIPANTS)
+                .parallel()
+                .mapToObj(number -> testbed.token("visitor-" + number, 0, Claims.Access.LISTENER))
+                .toList();
+    }
+
+    String play() throws IOException {
+        try (Swarm casters = testbed.network().swarm("casters", false)) {
+            String token = testbed.token("caster", 0, Claims.Access.SPEAKER);
+            casters.post(() -> {
+                SwarmClient client = casters.open();
+                client.start(new Caster(client, testbed.relay(), token, 0));
+            });
+            for (int i = 0; i < Math.min(THREADS, trial.loadCpus().count()); i++) {
+                sections.add(new Visitors(testbed.network().swarm("listeners-" + i, false), testbed.relay()));
+            }
+            StringBuilder report = new StringBuilder();
+            for (int rate : trial.joinRates()) {
+                System.err.println("Offering " + rate + " joins a second...");
+                report.append(measure(rate));
+            }
+            return report.toString();
+        } finally {
+            sections.forEach(Visitors::close);
+        }
+    }
+
+    private String measure(int rate) throws IOException {
+        offer(rate, trial.warmUpS());
+        sections.forEach(Visitors::take);
+        Reading start = Reading.take(testbed, trial.serverCpus());
+        offer(rate, trial.seconds());
+        Reading spent = Reading.take(testbed, trial.serverCpus()).since(start);
+        Histogram waitsUs = new Histogram(2);
+        long lagNs = 0;
+        for (Visitors section : sections) {
+            Visitors.Heard heard = section.take();
+            waitsUs.add(heard.waitsUs());
+            lagNs = Math.max(lagNs, heard.lagNs());
+        }
+        return String.format(
+                Locale.ROOT,
+                "offered_per_s=%d joins_per_s=%.0f first_audio_p50_ms=%.0f first_audio_p99_ms=%.0f server_cores=%.2f"
+                        + " cpu_us_per_join=%.0f listener_lag_ms=%d%n",
+                rate,
+                waitsUs.getTotalCount() * 1e9 / spent.timeNs(),
+                waitsUs.getValueAtPercentile(50) / 1e3,
+                waitsUs.getValueAtPercentile(99) / 1e3,
+                (double) spent.serverNs() / spent.timeNs(),
+                spent.serverNs() / 1e3 / waitsUs.getTotalCount(),
+                lagNs / Timing.MS);
+    }
+
+    private void offer(int rate, int seconds) {
+        long fromNs = System.nanoTime();
+        long before = started;
+        for (long elapsedNs = STEP_NS; elapsedNs <= seconds * Timing.SECOND; elapsedNs += STEP_NS) {
+            Testbed.sleepUntil(fromNs + elapsedNs);
+            for (; started < before + rate * elapsedNs / Timing.SECOND; started++) {
+                sections.get((int) (started % sections.size())).arrive(tokens.get((int) (started % PARTICIPANTS)));
+            }
+        }
+    }
+}

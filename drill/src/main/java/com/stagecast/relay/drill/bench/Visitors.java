@@ -1,0 +1,89 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import org.HdrHistogram.Histogram;
+
+/** One thread of real SDK listeners, each of which leaves when it hears a frame or runs out of patience. */
+final class Visitors implements AutoCloseable {
+    private static final long PATIENCE_NS = 5 * Timing.SECOND;
+
+    private final Swarm swarm;
+    private final Relay relay;
+    private Histogram waitsUs = new Histogram(2);
+
+    /** How long those who heard had waited, and the longest that the thread fell behind. */
+    record Heard(Histogram waitsUs, long lagNs) {}
+
+    Visitors(Swarm swarm, Relay relay) {
+        this.swarm = swarm;
+        this.relay = relay;
+    }
+
+    void arrive(String token) {
+        swarm.post(() -> {
+            SwarmClient client = swarm.open();
+            client.start(new Visitor(client, token));
+        });
+    }
+
+    /** What has happened since the last call. */
+    Heard take() {
+        return swarm.ask(() -> {
+                    Heard heard = new Heard(waitsUs, swarm.takeWorstLagNs());
+                    waitsUs = new Histogram(2);
+                    return heard;
+                })
+                .join();
+    }
+
+    @Override
+    public void close() {
+        swarm.close();
+    }
+
+    private final class Visitor implements Machine, ListenerEvents {
+        private final SwarmClient client;
+        private final ListenerMachine listener;
+        private final long startedNs;
+        private boolean heard;
+
+        Visitor(SwarmClient client, String token) {
+            this.client = client;
+            startedNs = client.nowNs();
+            listener = new ListenerMachine(client, relay, token, ListenerOptions.DEFAULT, this);
+        }
+
+        @Override
+        public void onFrame(Frame frame) {
+            if (!heard) {
+                heard = true;
+                waitsUs.recordValue((client.nowNs() - startedNs) / 1000);
+            }
+        }
+
+        @Override
+        public void onDatagram(Address from, Reader datagram) {
+            listener.onDatagram(from, datagram);
+        }
+
+        @Override
+        public long onTick() {
+            if (!heard && client.nowNs() < startedNs + PATIENCE_NS) {
+                return Math.min(listener.onTick(), startedNs + PATIENCE_NS);
+            }
+            listener.leave();
+            client.close();
+            return Long.MAX_VALUE;
+        }
+    }
+}
