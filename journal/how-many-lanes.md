@@ -7,7 +7,7 @@ enough to make the heartbeat fast, or does the second lane have to run all the t
 
 ## One lane with fast failover
 
-Built in commit `ONELANE`, which also has the trial (`LaneCountTrial`). It is as quick as we could make it: brokers and
+Built in commit `3ab9525`, which also has the trial (`LaneCountTrial`). It is as quick as we could make it: brokers and
 bridges pulse every 20 ms, a lane is dead after 40 ms, and the speaker already feeds both brokers, so failing over is one
 subscription and no control node takes part.
 
