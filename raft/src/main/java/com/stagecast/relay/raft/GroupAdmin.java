@@ -8,6 +8,7 @@ import com.stagecast.relay.raft.net.Call;
 import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GroupTls;
+import com.stagecast.relay.raft.net.GrpcLog;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
@@ -29,6 +30,7 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** @param members the group according to the cluster file */
     public GroupAdmin(Identity identity, Group group, List<Member> members) {
+        GrpcLog.silence();
         this.group = group;
         this.members = members;
         this.caller = new Caller(GroupTls.of(identity, group));

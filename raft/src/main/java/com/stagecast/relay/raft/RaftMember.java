@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GroupTls;
+import com.stagecast.relay.raft.net.GrpcLog;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
@@ -104,6 +105,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     private void keep(Replica state) {
         ExitUtils.disableSystemExit();
+        GrpcLog.silence();
         try {
             GrpcTlsConfig tls = GroupTls.of(identity, setup.group());
             do {

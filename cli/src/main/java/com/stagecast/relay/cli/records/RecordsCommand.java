@@ -113,6 +113,9 @@ public final class RecordsCommand {
 
     @Command(description = "Save all that a running group has acknowledged.")
     void backup(@Mixin Target target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        if (Files.isDirectory(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+            throw new IllegalArgumentException(file + " is not the name of a file in a folder that exists");
+        }
         try (GroupAdmin admin = target.connect()) {
             Durable.write(file, admin.backup().toBytes());
         }

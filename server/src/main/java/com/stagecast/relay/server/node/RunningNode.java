@@ -35,17 +35,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.logging.Level;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node at work: a thread for each of its roles, and the services around them. */
 public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
-
-    /** Ratis reports what matters of gRPC's troubles. A logger keeps its level only while it is referred to. */
-    private static final java.util.logging.Logger GRPC_LOG =
-            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty");
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -69,7 +64,6 @@ public final class RunningNode implements AutoCloseable {
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
     public static RunningNode start(ClusterDir dir, String name, Hooks hooks) throws IOException {
-        GRPC_LOG.setLevel(Level.SEVERE);
         RunningNode node = new RunningNode(dir, name, hooks);
         try {
             node.startRoles();

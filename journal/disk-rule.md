@@ -1,0 +1,66 @@
+# The disk rule: distrust the disk at every start
+
+## The problem
+
+An acknowledged record must survive any minority of failures, and a disk put back from an image is such a failure. Raft assumes that it never happens.
+A and B acknowledge a write while C is cut off. A freezes, and B returns on yesterday's disk. B and C are a majority, elect a leader, and overwrite A.
+
+`LostDiskTest` plays this with a gate that trusts the disk, and the write is lost every time: 3 members rolled back, 3 wiped, 5 rolled back.
+(Stock Ratis survives the wiped case by ignoring empty voters. We take that rule out, for a reason given below.)
+
+| Torture run | Faults | Acknowledged | Lost |
+|---|---|---|---|
+| Trusting the disk, 3 members | 20 | 16,188 | 138 |
+| With the gate, 3 and 5 members (0885934) | 240 | 325,142 | 0 |
+
+## Options
+
+1. **Mark a clean shutdown, or number the boots.** Not built: the mark is rolled back with the disk.
+2. **Never let a restarted member back under its name.** Not built: every restart would need a change of members, and a power cut of all could never end.
+3. **Ask every other member at each start.** Safe with no assumption about time. But with one of five dead, each restart takes one more member out for good, and two stop the group.
+4. **Ask all, or else a caught-up majority with its leader.** Chosen.
+
+The second half of 4 has a known hole: the member may have voted for the silent peer, whose election can still complete. We close it at the candidate,
+which counts no vote that arrives more than 1 s after it first asked, and a starting member waits out that second before it uses the short way. Elections time out at 600 ms, so this costs nothing.
+It assumes that monotonic clocks run, which a suspended virtual machine may break.
+
+One round of questions is not enough either. An entry can travel from a member not yet asked to one already asked, and the first can then lose its disk.
+The floor is the higher of two rounds in a row. Both holes were found by reasoning; `GateTest` pins the rules, and no run has produced either.
+
+The price is that a group of three stops when one member restarts while another is away, and that a cold start needs everybody. From inside, those cases
+look exactly like the one at the top. We prefer a group that waits and says why, since audio goes on without it.
+
+## What followed from the rule
+
+- **Damage is a rollback.** Once any start may have lost its tail, a corrupt file needs no protocol of its own: cut the history back to what is sound and go through the gate.
+  The first design moved a directory aside whenever Ratis could not open it. On paper, a power cut that tore all three logs would then have made a new, empty group without a word.
+  So we read the log files ourselves. Garbage with no sound entry after it is a torn write; anything else marks the member as damaged, and a majority of damaged or empty members elects nobody.
+- **Restore and recovery are one operation,** and need nothing from Ratis. One stopped member gets a snapshot whose term and index come from the clock. It has the longest log,
+  so the gate makes everyone elect it, and it overwrites the rest. Its voters may be empty, which is why Ratis's rule against them had to go.
+- **A full disk restarts the member, not the node,** which may also be carrying audio. The state stays in memory and skips what is replayed.
+
+## What the torture run found
+
+The tests of single scenarios all passed at once. The run found no lost write, but four ways to stall:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Leader killed: 5.1 s and 8.9 s without a write | Ratis chains a follower's appends as futures. One that a snapshot overtook failed, and so did all after it. Nothing showed until that follower was needed | Chaining off (1c3a4c8) |
+| Leader paused: 2.6 s | A conflicting tail is backed over one entry at a time, with up to 200 ms for each. Also, a candidate answered a vote only when its own round had timed out, 340 ms later | Skip 1,024 entries at once; end the round (0885934) |
+| Leader killed: 5.0 s | A member whose disk had failed still said it was ready while it closed, so the test took a second one out | Not ready from the fault on (0885934) |
+| A follower shut itself down, 4 times in about 100 faults | The skip above made leaders send snapshots to followers whose logs went further, which Ratis does not expect | Refuse a snapshot that the log already covers (6594add) |
+
+The first guess for the long outages was split votes on a busy machine. The logs showed elections of about 100 ms.
+After the second fix, the worst of 72 kills, pauses and cuts of a leader was 1.9 s.
+
+## TLS without more secrets
+
+Members prove themselves with the node keys that they already have, so there is no authority to run for each group. The first version used the Ed25519 key directly in the JDK's TLS (0885934).
+Small nodes run without the optimising compiler, and so without its cipher intrinsics. The second signs a fresh P-256 key and runs on the BoringSSL that Ratis ships (261334b).
+
+| One run each, 3 processes on 3 busy cores, quick compiler only | Leader's CPU for 400 commands of 32 KB, warm | CPU until ready | Idle, leader and follower |
+|---|---|---|---|
+| JDK | 2.2 s | 3.0-3.5 s | 5.6%, 3.9% |
+| BoringSSL | 1.2 s | 2.9-3.2 s | 5.6%, 3.4% |
+
+We had hoped that it would also shorten the start, and it hardly did.
