@@ -183,6 +183,29 @@ paths:
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/rooms/{room}/listeners/{participant}/diagnosis:
+    parameters: [{ $ref: "#/components/parameters/Room" }, { $ref: "#/components/parameters/Participant" }]
+    get:
+      operationId: Diagnose
+      summary: Find out why a listener cannot hear
+      responses:
+        "200":
+          description: The steps of a frame's path, in order. One lane is enough.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  findings:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        step: { type: string, examples: [floor, lane A, lane B, seat, server] }
+                        ok: { type: boolean }
+                        detail: { type: string, description: For people. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/rooms/{room}/participants/{participant}:
     parameters: [{ $ref: "#/components/parameters/Room" }, { $ref: "#/components/parameters/Participant" }]
     delete:
@@ -523,5 +546,12 @@ components:
               address: { type: string }
               seats: { type: integer }
               listeners: { type: integer }
-              fed: { type: boolean, description: Whether a voice server is getting audio from a bridge. }
+              vitals:
+                type: object
+                description: Those of a voice server that is up, and otherwise zero.
+                properties:
+                  fed: { type: boolean, description: Whether it is getting audio from a bridge. }
+                  load_percent: { type: integer }
+                  frame_age_ms: { type: integer, description: How old the last frame was when it got there. }
+                  dropped: { type: integer, description: "Datagrams and frames since it started, but for the slower lane's copies." }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }

@@ -40,7 +40,7 @@ public final class ApiServer implements AutoCloseable {
         Routes routes = new ApiRoutes(
                         onItsThread, context.tokens(), System::currentTimeMillis, ForkJoinPool.commonPool())
                 .routes();
-        HttpServer http = HttpServer.start(local, tls, routes, env.counters());
+        HttpServer http = HttpServer.start(local, tls, Console.addTo(routes), env.counters());
         return new ApiServer(http, WebhookSender.start(env, registry.outbox()));
     }
 

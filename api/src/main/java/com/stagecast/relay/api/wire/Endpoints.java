@@ -35,6 +35,10 @@ public final class Endpoints {
             Endpoint.of(
                     "GET /v1/rooms/{room}/listeners/{participant}", Read.GetAssignment.class, Read.Assignment.class),
             Endpoint.of(
+                    "GET /v1/rooms/{room}/listeners/{participant}/diagnosis",
+                    Read.Diagnose.class,
+                    Read.Diagnosis.class),
+            Endpoint.of(
                     "DELETE /v1/rooms/{room}/participants/{participant}",
                     Write.RemoveParticipant.class,
                     RoomInfo.class),

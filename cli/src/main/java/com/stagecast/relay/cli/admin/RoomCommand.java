@@ -108,6 +108,15 @@ public final class RoomCommand {
         api.run(new Read.GetAssignment(room, participant));
     }
 
+    @Command(description = "Say why a listener cannot hear.")
+    void why(
+            @Mixin Api api,
+            @Parameters(paramLabel = "ROOM") String room,
+            @Parameters(paramLabel = "PARTICIPANT") String participant)
+            throws IOException {
+        api.run(new Read.Diagnose(room, participant));
+    }
+
     @Command(description = "Remove a participant, and void the tokens that they have for the room.")
     void remove(
             @Mixin Api api,

@@ -57,7 +57,7 @@ final class Tables {
         String text = value.isArray()
                 ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
                 : value.asText();
-        if (name.endsWith("_ms")) {
+        if (name.endsWith("at_ms") || name.endsWith("by_ms")) {
             text = value.asLong() == 0
                     ? ""
                     : Instant.ofEpochMilli(value.asLong())

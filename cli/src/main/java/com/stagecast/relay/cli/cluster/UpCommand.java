@@ -118,7 +118,7 @@ public final class UpCommand implements Callable<Integer> {
                 The cluster is up: %d nodes, with their files and logs in %s
 
                   relay URL  %s
-                  API        %s  (trust %s)
+                  API        %s  (and the console; trust %s)
                   metrics    %s/metrics
                 """,
                 file.nodes().size(),

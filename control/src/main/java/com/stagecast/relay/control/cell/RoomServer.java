@@ -11,6 +11,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -22,11 +23,10 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Committer committer;
     private final Desk desk;
     private final Upkeep upkeep;
-    private final Set<String> fedServers = new HashSet<>();
+    private final Map<String, Vitals> vitalsByServer = new HashMap<>();
     private final Map<String, List<At>> notices = new LinkedHashMap<>();
     private long roundAtNs;
 
@@ -86,7 +86,7 @@ public final class RoomServer implements Machine, CellRecords {
             roundAtNs = now + Upkeep.ROUND_NS;
             upkeep.onRound(log.isLeader());
             desk.onRound();
-            fedServers.removeIf(server -> directory.tenure(server) == null);
+            vitalsByServer.keySet().removeIf(server -> directory.tenure(server) == null);
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());
             env.counters().get("directory_servers").set(directory.tenures().size());
@@ -111,7 +111,8 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public List<Server> servers() {
         return directory.tenures().stream()
-                .map(tenure -> new Server(tenure.server(), tenure.claims(), fedServers.contains(tenure.server())))
+                .map(tenure -> new Server(
+                        tenure.server(), tenure.claims(), vitalsByServer.getOrDefault(tenure.server(), Vitals.UNKNOWN)))
                 .toList();
     }
 
@@ -142,12 +143,8 @@ public final class RoomServer implements Machine, CellRecords {
         }
         DirectoryMessage message = DirectoryMessage.read(in);
         upkeep.onHeard(from.node());
-        if (message instanceof DirectoryMessage.Heartbeat(boolean fed)) {
-            if (fed) {
-                fedServers.add(from.node());
-            } else {
-                fedServers.remove(from.node());
-            }
+        if (message instanceof DirectoryMessage.Heartbeat(Vitals vitals)) {
+            vitalsByServer.put(from.node(), vitals);
         }
         if (log.isLeader()) {
             desk.onMessage(from, message);

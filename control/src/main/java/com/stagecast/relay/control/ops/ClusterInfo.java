@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.ops;
 
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -32,7 +33,7 @@ public record ClusterInfo(
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}
 
-    /** {@code fed} says whether a voice server is getting audio from a bridge. */
+    /** {@code listeners} and {@code vitals} are those of a voice server that is up, and otherwise zero. */
     public record NodeInfo(
             String name,
             Health health,
@@ -45,6 +46,6 @@ public record ClusterInfo(
             String address,
             int seats,
             long listeners,
-            boolean fed,
+            Vitals vitals,
             long drainByMs) {}
 }

@@ -13,6 +13,9 @@ public sealed interface Read<A> extends Request<A> {
 
     record GetAssignment(String room, String participant) implements Read<Assignment> {}
 
+    /** Why a listener cannot hear. */
+    record Diagnose(String room, String participant) implements Read<Diagnosis> {}
+
     /** A room's listeners by name, starting after one. */
     record ListListeners(String room, String after, int limit) implements Read<ListenerPage> {}
 
@@ -41,6 +44,11 @@ public sealed interface Read<A> extends Request<A> {
      * @param server the live voice server that seats the listener, or empty if none does
      */
     record Assignment(String participant, String cell, long generation, String server, List<String> silentCells) {}
+
+    /** The steps of a frame's path to a listener, in order. */
+    record Diagnosis(List<Finding> findings) {}
+
+    record Finding(String step, boolean ok, String detail) {}
 
     record ListenerPage(List<Listener> listeners, String next, List<String> silentCells) {}
 

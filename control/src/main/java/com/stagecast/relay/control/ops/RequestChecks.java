@@ -45,6 +45,7 @@ public final class RequestChecks {
             case Read.GetCounts r -> new Read.GetCounts(Names.room(r.room()));
             case Read.GetAssignment r ->
                 new Read.GetAssignment(Names.room(r.room()), Names.participant(r.participant()));
+            case Read.Diagnose r -> new Read.Diagnose(Names.room(r.room()), Names.participant(r.participant()));
             case Read.ListListeners r ->
                 new Read.ListListeners(
                         Names.room(r.room()),

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
@@ -97,7 +98,7 @@ final class ClusterView {
                 node.address().toString(),
                 node.seats(),
                 server.map(Server::listeners).orElse(0L),
-                server.map(Server::fed).orElse(false),
+                server.map(Server::vitals).orElse(Vitals.UNKNOWN),
                 node.drainByMs());
     }
 

@@ -20,8 +20,9 @@ import java.util.Set;
  * silent broker is deposed.
  */
 final class Preflight {
-    /** Noticing the silence, waiting out the lease and the frames, and two commits. */
-    static final long MAX_HOLD_NS = 2500 * Timing.MS;
+    /** Noticing the silence, waiting out the lease and the frames, and time for the round trips and commits. */
+    static final long MAX_HOLD_NS =
+            BrokerWatch.SILENT_AFTER_NS + Timing.BROKER_LEASE_NS + Timing.MAX_AGE_NS + 500 * Timing.MS;
 
     private static final long PROBE_AGAIN_NS = 25 * Timing.MS;
     private static final int MAX_HELD = 1 << 14;

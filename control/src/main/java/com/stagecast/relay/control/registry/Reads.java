@@ -19,10 +19,12 @@ final class Reads {
     private final RegistryState state;
     private final CellSurvey survey;
     private final ListenerReads listeners;
+    private final Diagnoses diagnoses;
     private final ClusterView cluster;
     private final byte[] coreKey;
 
-    Reads(RegistryState state, CellSurvey survey, ClusterView cluster, byte[] coreKey) {
+    Reads(RegistryState state, CellSurvey survey, Diagnoses diagnoses, ClusterView cluster, byte[] coreKey) {
+        this.diagnoses = diagnoses;
         this.state = state;
         this.survey = survey;
         this.listeners = new ListenerReads(survey);
@@ -39,6 +41,7 @@ final class Reads {
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
+            case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), done::accept);
             case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
             case Read.ListPresence r -> listeners.presence(room(r.room()), r.cursor(), done::accept);
             case Read.GetCluster _ ->

@@ -45,6 +45,7 @@ public final class Registry implements Machine, Operations {
     private final Preflight preflight;
     private final Warden warden;
     private final CellSurvey survey;
+    private final Diagnoses diagnoses;
     private final Reads reads;
     private final Writer out = new Writer();
     private String leader = "";
@@ -65,8 +66,13 @@ public final class Registry implements Machine, Operations {
         warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
         calls = new Calls(env, state.fences(), this::offer);
         survey = new CellSurvey(env, mesh);
+        diagnoses = new Diagnoses(env, mesh, survey);
         reads = new Reads(
-                state, survey, new ClusterView(context.self().name(), mesh, state, brokers, voters), context.coreKey());
+                state,
+                survey,
+                diagnoses,
+                new ClusterView(context.self().name(), mesh, state, brokers, voters),
+                context.coreKey());
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.on(Topic.PROPOSAL, this::onProposal);
@@ -111,6 +117,7 @@ public final class Registry implements Machine, Operations {
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
+        next = Math.min(next, diagnoses.onTick(now));
         if (leading) {
             next = Math.min(next, Math.min(leases.onTick(now), preflight.onTick(now)));
             next = Math.min(next, Math.min(barrier.onTick(now), tend(now)));
@@ -188,6 +195,7 @@ public final class Registry implements Machine, Operations {
                 brokers.onAnswer(from);
                 preflight.wake();
                 barrier.onAck(from, ack);
+                diagnoses.onAck(from, ack);
             }
             default -> throw new MalformedException("not a fence message for the registry");
         }

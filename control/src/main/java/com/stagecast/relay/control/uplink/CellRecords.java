@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.uplink;
 
+import com.stagecast.relay.core.directory.Vitals;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,8 @@ public interface CellRecords {
     /** A listener's assignment to this cell, with the live voice server that claims it, or the empty name. */
     record Seat(String participant, long generation, String server) {}
 
-    /** A live voice server, and whether its feed is alive. */
-    record Server(String name, long listeners, boolean fed) {}
+    /** A live voice server. */
+    record Server(String name, long listeners, Vitals vitals) {}
 
     /** Whether this member speaks for the cell. The other methods are called only while it does. */
     boolean isLeader();

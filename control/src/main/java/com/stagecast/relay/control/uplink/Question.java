@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.uplink;
 
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -38,14 +39,12 @@ public sealed interface Question<R> {
     record Servers() implements Question<List<CellRecords.Server>> {
         @Override
         public void writeReply(Writer out, List<CellRecords.Server> reply) {
-            out.list(
-                    reply,
-                    (w, each) -> w.text(each.name()).varint(each.listeners()).bool(each.fed()));
+            out.list(reply, (w, each) -> each.vitals().write(w.text(each.name()).varint(each.listeners())));
         }
 
         @Override
         public List<CellRecords.Server> readReply(Reader in) {
-            return in.list(r -> new CellRecords.Server(r.text(), r.count(), r.bool()));
+            return in.list(r -> new CellRecords.Server(r.text(), r.count(), Vitals.read(r)));
         }
     }
 

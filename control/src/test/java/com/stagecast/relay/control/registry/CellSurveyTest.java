@@ -14,6 +14,7 @@ import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -135,7 +136,7 @@ class CellSurveyTest {
 
     @Test
     void takesNoCellsWordAboutAnothersNodes() {
-        west.servers.add(new CellRecords.Server("node-7", 99, true));
+        west.servers.add(new CellRecords.Server("node-7", 99, Vitals.UNKNOWN));
         west.mesh.links(Role.REGISTRY).getFirst().send(new FenceMessage.Progress("node-6", 99).write(new Writer()));
 
         List<ClusterInfo.NodeInfo> nodes = ok(new Read.GetCluster()).nodes().subList(5, 7);

@@ -20,7 +20,7 @@ public sealed interface DirectoryMessage {
     int MAX_SEAT_BYTES = 1150;
 
     /** A server is alive. It goes to every member, and the leader answers at once, without the log. */
-    record Heartbeat(boolean fed) implements DirectoryMessage {}
+    record Heartbeat(Vitals vitals) implements DirectoryMessage {}
 
     /** The sender leads, and has this tenure on record for the server, or 0. */
     record Leading(long tenure) implements DirectoryMessage {}
@@ -51,7 +51,7 @@ public sealed interface DirectoryMessage {
     default Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat(boolean fed) -> out.u8(1).bool(fed);
+            case Heartbeat(Vitals vitals) -> vitals.write(out.u8(1));
             case Leading(long tenure) -> out.u8(2).varint(tenure);
             case Open(long nonce) -> out.u8(3).u64(nonce);
             case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
@@ -66,7 +66,7 @@ public sealed interface DirectoryMessage {
 
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Heartbeat(in.bool());
+            case 1 -> new Heartbeat(Vitals.read(in));
             case 2 -> new Leading(in.varint());
             case 3 -> new Open(in.u64());
             case 4 -> new Opened(in.u64(), in.varint());

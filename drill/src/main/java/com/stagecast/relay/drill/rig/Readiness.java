@@ -12,8 +12,8 @@ public final class Readiness {
     /** What is still missing, so nothing once it is ready. */
     public static List<String> awaited(ClusterInfo cluster) {
         Stream<String> nodes = cluster.nodes().stream()
-                .filter(node ->
-                        node.health() != ClusterInfo.Health.UP || (node.roles().contains(Role.VOICE) && !node.fed()))
+                .filter(node -> node.health() != ClusterInfo.Health.UP
+                        || (node.roles().contains(Role.VOICE) && !node.vitals().fed()))
                 .map(ClusterInfo.NodeInfo::name);
         Stream<String> slots = cluster.slots().stream()
                 .filter(slot -> slot.broker().isEmpty() || !slot.deposed().isEmpty())

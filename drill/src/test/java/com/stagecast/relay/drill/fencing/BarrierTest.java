@@ -103,9 +103,11 @@ class BarrierTest {
         stage.world.runFor(8 * SECOND);
 
         stage.restart("broker-a1");
-        stage.grant("bob");
+        stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        int played = stage.played.size();
+        stage.world.runFor(SECOND);
 
-        assertHeard("bob", FAR);
+        assertThat(stage.played).hasSize(played);
     }
 
     @Test

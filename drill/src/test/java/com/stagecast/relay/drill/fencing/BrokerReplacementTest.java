@@ -5,8 +5,11 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -103,16 +106,22 @@ class BrokerReplacementTest {
     }
 
     @Test
-    void deposesNobodyWhenItIsTheLeaderThatPaused() {
+    void deposesNobodyForSilenceWhileTheRegistryWasPaused() {
         List<Slot> before = List.of(stage.slot(Lane.A), stage.slot(Lane.B));
 
-        for (long pauseMs = 250; pauseMs < 1000; pauseMs += 100) {
-            String leader = stage.leader();
-            stage.pause(leader);
-            stage.world.runFor(pauseMs * MS);
-            stage.resume(leader);
-            stage.world.runFor(2 * SECOND);
-        }
+        stage.delay("broker-b1", 99 * MS); // so that only its answer waits in the leader's socket
+        stage.world.runFor(SECOND);
+        SimNode leader = stage.cluster.node(stage.leader());
+        List<String> members = stage.cluster.nodes(Role.REGISTRY).stream()
+                .map(each -> each.node().name())
+                .toList();
+
+        members.forEach(stage::pause);
+        leader.process()
+                .post(() -> leader.machine(Registry.class).call("", new Write.GrantFloor(Stage.ROOM, "bob"), _ -> {}));
+        stage.world.runFor(800 * MS);
+        members.forEach(stage::resume);
+        stage.world.runFor(3 * SECOND);
 
         assertThat(List.of(stage.slot(Lane.A), stage.slot(Lane.B))).isEqualTo(before);
     }

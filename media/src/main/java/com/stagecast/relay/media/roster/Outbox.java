@@ -4,6 +4,7 @@ import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
 import com.stagecast.relay.core.directory.DirectoryMessage.Committed;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
@@ -105,7 +106,7 @@ final class Outbox {
     long onTick(long now, boolean fed) {
         if (now >= heartbeatAtNs) {
             heartbeatAtNs = now + HEARTBEAT_NS;
-            new DirectoryMessage.Heartbeat(fed).write(out);
+            new DirectoryMessage.Heartbeat(Vitals.of(env, fed)).write(out);
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());

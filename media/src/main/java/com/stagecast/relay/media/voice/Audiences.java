@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.protocol.env.Counter;
@@ -28,6 +29,7 @@ final class Audiences {
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
     private final List<Audience> all = new ArrayList<>();
     private final Counter rooms;
+    private final Counter frameAgeMs;
     private long dueNs = Long.MAX_VALUE;
 
     Audiences(Env env, Mesh mesh, FanOut fanOut, Bundling bundling) {
@@ -35,6 +37,7 @@ final class Audiences {
         this.mesh = mesh;
         this.fanOut = fanOut;
         this.bundling = bundling;
+        frameAgeMs = env.counters().get(Vitals.FRAME_AGE_GAUGE);
         feed = new CellFeed(env, mesh, this::onFrame);
         rooms = env.counters().get("rooms");
     }
@@ -97,6 +100,7 @@ final class Audiences {
     }
 
     private void onFrame(long room, Frame frame) {
+        frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
         if (audience != null) {
             long nowNs = env.nowNs();

@@ -1,0 +1,187 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Read.Finding;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.uplink.CellRecords.Server;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers "why can't this listener hear?" by following a frame's path: floor, brokers, seat and voice server. */
+final class Diagnoses {
+    private static final int MAX_OPEN = 64;
+    private static final long WAIT_FOR_BROKERS_NS = 400 * Timing.MS;
+
+    /** Longer than the gap between the frames of a muted Opus encoder, and within what a broker remembers. */
+    private static final long SPEAKING_WITHIN_NS = 700 * Timing.MS;
+
+    private static final int OVERLOADED_PERCENT = 95;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Catalog catalog;
+    private final CellSurvey survey;
+    private final ListenerReads listeners;
+    private final List<Case> open = new ArrayList<>();
+
+    private static final class Case {
+        final Room room;
+        final long startedNs;
+        final Consumer<Read.Diagnosis> done;
+        final Map<String, Long> quietNsByBroker = new HashMap<>();
+        Read.@Nullable Assignment assignment;
+        CellSurvey.@Nullable Replies<List<Server>> servers;
+
+        Case(Room room, long startedNs, Consumer<Read.Diagnosis> done) {
+            this.room = room;
+            this.startedNs = startedNs;
+            this.done = done;
+        }
+    }
+
+    Diagnoses(Env env, Mesh mesh, CellSurvey survey) {
+        this.env = env;
+        this.mesh = mesh;
+        this.catalog = mesh.catalog();
+        this.survey = survey;
+        this.listeners = new ListenerReads(survey);
+    }
+
+    void start(Room room, String participant, Consumer<Read.Diagnosis> done) {
+        if (open.size() >= MAX_OPEN) {
+            throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " diagnoses open");
+        }
+        Case opened = new Case(room, env.nowNs(), done);
+        listeners.assignment(room, participant, found -> opened.assignment = found);
+        survey.<List<Server>>ask(_ -> new Question.Servers(), replies -> opened.servers = replies);
+        open.add(opened);
+        for (Lane lane : Lane.values()) {
+            Node broker = catalog.broker(room, lane);
+            Link link = broker == null ? null : mesh.link(broker.name(), Role.BROKER);
+            if (link != null) {
+                link.send(new FenceMessage.Query(room.id(), 0).write(new Writer()));
+            }
+        }
+    }
+
+    void onAck(Link broker, FenceMessage.Ack ack) {
+        for (Case each : open) {
+            if (each.room.id() == ack.room()) {
+                each.quietNsByBroker.put(broker.node(), ack.quietNs());
+            }
+        }
+    }
+
+    long onTick(long now) {
+        if (open.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        open.removeIf(each -> finish(each, now));
+        return now + WAIT_FOR_BROKERS_NS / 4;
+    }
+
+    private boolean finish(Case each, long now) {
+        boolean brokersDone =
+                each.quietNsByBroker.size() == Lane.values().length || now - each.startedNs > WAIT_FOR_BROKERS_NS;
+        if (each.assignment == null || each.servers == null || !brokersDone) {
+            return false;
+        }
+        List<Finding> findings = new ArrayList<>(List.of(floor(each.room.floor())));
+        if (findings.getFirst().ok()) {
+            findings.add(lane(each, Lane.A));
+            findings.add(lane(each, Lane.B));
+        }
+        findings.add(seat(each.room, each.assignment));
+        if (findings.getLast().ok()) {
+            findings.add(server(each.assignment, each.servers));
+        }
+        each.done.accept(new Read.Diagnosis(findings));
+        return true;
+    }
+
+    private static Finding floor(Floor floor) {
+        if (floor.speaker().isEmpty()) {
+            return new Finding("floor", false, "Nobody has the floor.");
+        }
+        return floor.pending()
+                ? new Finding(
+                        "floor",
+                        false,
+                        "The hand-off to " + floor.speaker()
+                                + " is waiting at the barrier. If it stays there, too few cells are reachable.")
+                : new Finding("floor", true, floor.speaker() + " has the floor.");
+    }
+
+    private Finding lane(Case each, Lane lane) {
+        String step = "lane " + lane;
+        Node broker = catalog.broker(each.room, lane);
+        if (broker == null) {
+            return new Finding(step, false, "No broker holds slot " + each.room.slot(lane) + ". One lane is enough.");
+        }
+        Long quietNs = each.quietNsByBroker.get(broker.name());
+        if (quietNs == null) {
+            return new Finding(step, false, "Broker " + broker.name() + " does not answer. One lane is enough.");
+        }
+        return quietNs < SPEAKING_WITHIN_NS
+                ? new Finding(step, true, "Broker " + broker.name() + " is forwarding the speaker.")
+                : new Finding(
+                        step,
+                        false,
+                        "Broker " + broker.name()
+                                + " has no audio: the speaker is silent, not connected, or too far behind.");
+    }
+
+    private Finding seat(Room room, Read.Assignment found) {
+        if (!found.server().isEmpty()) {
+            return new Finding("seat", true, "Seated on " + found.server() + " in " + found.cell() + ".");
+        }
+        var eviction = catalog.eviction(room.id(), found.participant());
+        String detail;
+        if (eviction != null) {
+            detail = "Removed at " + Instant.ofEpochMilli(eviction.atMs()) + ". Only a newer token admits them.";
+        } else if (!found.cell().isEmpty()) {
+            detail = "Was seated in " + found.cell() + ", and has left or lost the connection.";
+        } else if (!found.silentCells().isEmpty()) {
+            detail = "Not in any cell that answers. These do not: " + String.join(", ", found.silentCells()) + ".";
+        } else {
+            detail = "Has not joined. The client's state says if its token was refused or every seat is taken.";
+        }
+        return new Finding("seat", false, detail);
+    }
+
+    private static Finding server(Read.Assignment found, CellSurvey.Replies<List<Server>> replies) {
+        Vitals vitals = replies.byCell().getOrDefault(found.cell(), List.of()).stream()
+                .filter(server -> server.name().equals(found.server()))
+                .map(Server::vitals)
+                .findFirst()
+                .orElse(Vitals.UNKNOWN);
+        if (!vitals.fed()) {
+            return new Finding("server", false, found.server() + " gets nothing from its cell's bridges.");
+        }
+        return new Finding(
+                "server",
+                vitals.loadPercent() < OVERLOADED_PERCENT,
+                found.server() + " is " + vitals.loadPercent() + "% busy, and its last frame arrived "
+                        + vitals.frameAgeMs() + " ms after capture.");
+    }
+}

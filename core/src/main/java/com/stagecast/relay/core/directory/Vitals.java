@@ -1,0 +1,37 @@
+package com.stagecast.relay.core.directory;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/**
+ * How a voice server is doing, for operators.
+ *
+ * @param fed whether its feed is alive
+ * @param frameAgeMs how old the last frame was when it got there
+ * @param dropped datagrams and frames since it started, but for the slower lane's copies
+ */
+public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped) {
+    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0);
+
+    /** The gauge that a voice server keeps for this. */
+    public static final String FRAME_AGE_GAUGE = "frame_age_ms";
+
+    public static Vitals of(Env env, boolean fed) {
+        long dropped = env.counters().snapshot().entrySet().stream()
+                .filter(counter -> counter.getKey().startsWith("dropped_total:"))
+                .filter(counter -> !counter.getKey().endsWith(":second_copy"))
+                .mapToLong(counter -> counter.getValue())
+                .sum();
+        int ageMs = Math.clamp(env.counters().get(FRAME_AGE_GAUGE).value(), 0, Integer.MAX_VALUE);
+        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped);
+    }
+
+    public Writer write(Writer out) {
+        return out.bool(fed).varint(loadPercent).varint(frameAgeMs).varint(dropped);
+    }
+
+    public static Vitals read(Reader in) {
+        return new Vitals(in.bool(), in.count(), in.count(), in.varint());
+    }
+}

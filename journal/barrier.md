@@ -1,0 +1,74 @@
+# The barrier, and fast hand-off
+
+Figures are from the simulation (`drill.fencing.Stage`: three cells, 0.1 ms links, 1 ms syncs, one listener 250 ms away),
+as the median and range of 20 seeds.
+
+## The problem
+
+Each listener can keep two speakers in order by itself, by dropping lower grants. The promise is stronger: after the new
+speaker is played anywhere, the old one is played nowhere. A listener on a slow path still has the old speaker's last
+frames in flight, and a broker behind a partition goes on admitting them.
+
+## What it costs
+
+Both modes are in the product, chosen for each room.
+
+| Holder | Mode | Request to first frame | Silence | Fenced frames played by the far listener |
+|---|---|---|---|---|
+| talking | barrier | 432 ms (425-441) | 440 ms | 0 |
+| talking | fast | 12 ms (5-21) | none | 12 |
+| quiet for 400 ms | barrier | 30 ms (20-39) | | |
+| quiet for 400 ms | fast | 12 ms (5-21) | | |
+
+Nearly all of the cost is the wait for old frames to expire, and only an interruption pays it. A caster who passes the
+word has stopped talking. So the barrier is the default, and `fast` is for rooms where people cut in.
+
+## Choices on the way
+
+**Ask the brokers before committing.** A fence stops the holder at once on the healthy lane, and with one broker paused
+the barrier then has to wait out a lease: the room heard 1,460 ms of silence. Failure detection cannot help, since the
+pause may be a millisecond old. Now the leader holds a grant until both brokers have answered a probe sent for it. With a
+paused broker the hand-off takes 2,447 ms (2,377-2,472), but the holder talks on meanwhile and the silence stays 440 ms.
+The price is one more round trip on every hand-off. A revocation is not held: whoever revokes wants silence now.
+
+**One fence serves contested grants.** Nobody is admitted while a floor is pending, so a later grant needs no barrier of
+its own. Restarting the barrier for each would let a stream of grants starve the room. It also settles what the loser is
+told: both grants took effect, in order, and so both succeed. An error for a write that did fence the holder would not be
+linearizable.
+
+**Fences go by the room's name.** A room that is ended and made again is the same room to its audience, so the old room's
+fence outlives it.
+
+**Former voters are blocked too.** Changing voters one at a time is not enough, because a broker behind a partition keeps
+its old list for as long as the partition lasts. With cells 1 and 2 cut off together with a broker, removing cell 1 makes
+cell 3 alone a blocking set, while the broker still has its two of three. The registry therefore keeps each former list
+until a blocking set of that list has seen the change.
+
+**Nothing about a running barrier is stored.** A new leader starts over, which costs at most one more wait and leaves one
+path to get right.
+
+## Is each step needed?
+
+We removed one mechanism at a time and ran the tests in `drill.fencing`.
+
+| Removed | A test that then fails |
+|---|---|
+| The wait for old frames | `shutsOutASpeakerWhoNeverLearnsThatTheFloorIsGone`, and 16 more |
+| The wait for a silent broker's lease | `waitsOutTheLeaseOfABrokerThatIsCutOffWithTheOldHolder` |
+| Cells first; or one cell fewer | `doesNotTakeABrokersWordBeforeTheCellsSinceItMayRestartAndForget` |
+| A restarted bridge's abstention | `givesNoVoteToABridgeThatRestartedAndForgot` |
+| Leases through the log | `grantsNoLeaseFromALeaderThatWakesAfterItWasReplaced` |
+| Former voters | `stillBlocksTheVotersThatACutOffBrokerCountsOn` |
+| A room's wait for a deposed broker | `feedsNoOldFrameToACellThatSubscribesLate` |
+| The barrier on a slot | `silencesADrainedBrokerBeforeItsSuccessorStarts` |
+| A grant's wait behind a revocation | `holdsAGrantThatFollowsARevocationBehindItsBarrier` |
+| The wait for an ended namesake | `silencesAnEndedRoomBeforeAnybodySpeaksInItsNamesake` |
+| A restarted broker's doubt about its last run | `countsTheFramesThatABrokerAdmittedBeforeItRestarted` |
+| The probe before a grant | `letsTheHolderTalkOnWhileAPausedBrokerIsDeposed` |
+
+The test of the restarted broker at first passed without its mechanism. The next speaker took longer to reconnect than the
+old frames took to arrive, which hid the hole. It now checks that nothing is played after a revocation is answered.
+
+`RandomPartitionTest` (40 random cuts, restarts, pauses and hand-offs a seed) found no fenced frame in 900 seeds. That says
+less than the table: the four seeds that run by default noticed only two of these removals. The others need a cut in
+one particular place, which is why those tests are written out.

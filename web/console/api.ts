@@ -1,0 +1,86 @@
+/** The parts of docs/openapi.yaml that the console shows. */
+export type Health = "up" | "down" | "unknown";
+
+export interface Drainable {
+  name: string;
+  health: Health;
+  listeners: number;
+  seats: number;
+  drain_by_ms: number;
+}
+
+export interface Cell extends Drainable {
+  weight: number;
+}
+
+export interface Node extends Drainable {
+  roles: string[];
+  cell: string;
+  lane: string;
+  address: string;
+  vitals: { fed: boolean; load_percent: number; frame_age_ms: number; dropped: number };
+}
+
+export interface Slot {
+  id: number;
+  lane: string;
+  broker: string;
+  deposed: string;
+  rooms: number;
+}
+
+export interface Cluster {
+  leader: string;
+  rooms: number;
+  barriers: number;
+  cells: Cell[];
+  slots: Slot[];
+  nodes: Node[];
+}
+
+export interface Room {
+  name: string;
+  cells: string[];
+  floor: { speaker: string; pending: boolean };
+}
+
+export interface Finding {
+  step: string;
+  ok: boolean;
+  detail: string;
+}
+
+export class ApiError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+const TOKEN_KEY = "stagecast-admin-token";
+const TIMEOUT_MS = 6000;
+
+export const session = {
+  isOpen: () => sessionStorage.getItem(TOKEN_KEY) !== null,
+  open: (token: string) => sessionStorage.setItem(TOKEN_KEY, token),
+  close: () => sessionStorage.removeItem(TOKEN_KEY),
+};
+
+/** Tags a template, and percent-encodes what is put into it. */
+export function path(parts: TemplateStringsArray, ...values: (string | number)[]): string {
+  return String.raw(parts, ...values.map(encodeURIComponent));
+}
+
+export async function call<T>(method: string, target: string, body?: object): Promise<T> {
+  const response = await fetch(target, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    body: body ? JSON.stringify(body) : null,
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  const answer = await response.json();
+  if (!response.ok) throw new ApiError(response.status, answer.message);
+  return answer;
+}

@@ -1,0 +1,38 @@
+/** A column's heading, and what it shows of a row. A string goes into the page as text, never as markup. */
+export type Column<Row> = [heading: string, show: (row: Row) => string | number | HTMLElement];
+
+/** Changes only the cells that differ, so that a refresh takes neither the focus nor a click away. */
+export function fill<Row>(table: HTMLTableElement, columns: Column<Row>[], rows: Row[]): void {
+  if (!table.tHead) {
+    table
+      .createTHead()
+      .insertRow()
+      .append(...columns.map(([heading]) => element("th", heading)));
+  }
+  const body = table.tBodies[0] ?? table.createTBody();
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((row, index) => {
+    const line = body.rows[index] ?? body.insertRow();
+    columns.forEach(([, show], column) => {
+      const value = show(row);
+      const fresh = element("td", typeof value === "number" ? value.toLocaleString("en") : value);
+      const old = line.cells[column] ?? line.insertCell();
+      if (!old.isEqualNode(fresh)) old.replaceWith(fresh);
+    });
+  });
+}
+
+export function verdict(good: boolean, text: string): HTMLElement {
+  return Object.assign(element("span", text), { className: good ? "good" : "bad" });
+}
+
+/** The label must tell it from other rows' buttons, since {@link fill} keeps a button that looks the same. */
+export function button(text: string, label: string, onclick: () => void): HTMLElement {
+  return Object.assign(element("button", text), { type: "button", ariaLabel: label, onclick });
+}
+
+export function element(tag: string, ...content: (string | HTMLElement)[]): HTMLElement {
+  const made = document.createElement(tag);
+  made.append(...content);
+  return made;
+}
