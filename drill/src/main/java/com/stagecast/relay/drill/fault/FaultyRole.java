@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +56,14 @@ final class FaultyRole implements Env, Machine {
         host.post(() -> {});
     }
 
-    void forEachAudioPeer(ObjLongConsumer<String> agoNs) {
-        audioSentNs.forEach((peer, sentNs) -> agoNs.accept(peer, nowNs() - sentNs[0]));
+    Role role() {
+        return role;
+    }
+
+    Map<String, Long> audioSentAgoNs() {
+        Map<String, Long> agoNs = new HashMap<>();
+        audioSentNs.forEach((peer, sentNs) -> agoNs.put(peer, nowNs() - sentNs[0]));
+        return agoNs;
     }
 
     @Override

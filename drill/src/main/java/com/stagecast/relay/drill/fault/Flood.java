@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 final class Flood {
     private static final long INTERVAL_NS = 2 * Timing.MS;
 
-    /** With the interval: 10,000 datagrams a second of each sort. */
+    /** With the interval: 10,000 datagrams of noise a second, and as many requests on each link. */
     private static final int BURST = 20;
 
     private static final Topic[] TOPICS = Topic.values();
@@ -67,7 +67,7 @@ final class Flood {
             burstAtNs = env.nowNs() + INTERVAL_NS;
             for (int i = 0; i < BURST; i++) {
                 sendNoise();
-                outside.forEach(peer -> sendRequest(mesh.links(peer)));
+                outside.forEach(peer -> mesh.links(peer).forEach(this::sendRequest));
             }
         }
         return outside.isEmpty() ? burstAtNs : Math.min(burstAtNs, mesh.onTick());
@@ -80,15 +80,12 @@ final class Flood {
         env.send(neighbours.get(luck.nextInt(neighbours.size())), noise, noise.length);
     }
 
-    private void sendRequest(List<Link> links) {
-        if (links.isEmpty()) {
-            return;
-        }
+    private void sendRequest(Link link) {
         out.clear().choice(TOPICS[luck.nextInt(TOPICS.length)]);
         // Small numbers parse as choices, counts and ids, so much of this gets past the first field.
         for (int fields = luck.nextInt(12); fields > 0; fields--) {
             out.varint(luck.nextInt(8) == 0 ? luck.nextLong() >>> 1 : luck.nextInt(6));
         }
-        links.get(luck.nextInt(links.size())).send(out);
+        link.send(out);
     }
 }

@@ -12,16 +12,14 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.server.node.Hooks;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -101,31 +99,23 @@ public final class Harness implements Hooks {
 
     /** A status with only the counters, which troubles no role's thread. */
     public Status counters() {
-        Gathering gathering = new Gathering("");
-        roles.forEach(gathering::addCounters);
-        return gathering.status();
+        return roles.values().stream()
+                .map(role -> new Status(counters(role), Set.of(), 0, false, Map.of()))
+                .reduce(Status.UNKNOWN, Status::and);
     }
 
-    /** Gathers the status piece by piece, each on its role's thread, and hands it over on the last of them. */
-    public void report(String room, Consumer<Status> done) {
-        Gathering gathering = new Gathering(room);
-        List<Role> waiting = new ArrayList<>(roles.keySet());
-        roles.forEach((role, faulty) -> faulty.post(() -> {
-            synchronized (gathering) {
-                gathering.add(role, faulty);
-                waiting.remove(role);
-                if (waiting.isEmpty()) {
-                    done.accept(gathering.status());
-                }
-            }
-        }));
+    /** Gathers the status piece by piece, each on its role's thread. */
+    public CompletableFuture<Status> report(String room) {
+        CompletableFuture<Status> all = CompletableFuture.completedFuture(Status.UNKNOWN);
+        for (FaultyRole role : roles.values()) {
+            all = all.thenCombine(CompletableFuture.supplyAsync(() -> status(role, room), role::post), Status::and);
+        }
+        return all;
     }
 
     /** The status at once, where every role runs on the caller's thread. */
     public Status status(String room) {
-        Gathering gathering = new Gathering(room);
-        roles.forEach(gathering::add);
-        return gathering.status();
+        return roles.values().stream().map(role -> status(role, room)).reduce(Status.UNKNOWN, Status::and);
     }
 
     @Nullable
@@ -149,48 +139,31 @@ public final class Harness implements Hooks {
         return distanceNs.applyAsLong(peer);
     }
 
-    private final class Gathering {
-        private final String room;
-        private final Map<String, Long> counters = new TreeMap<>();
-        private final Map<String, Long> audioSentAgoNs = new TreeMap<>();
-        private final Set<Role> leads = EnumSet.noneOf(Role.class);
-        private long rooms;
-        private boolean carries;
-
-        Gathering(String room) {
-            this.room = room;
+    private Status status(FaultyRole faulty, String room) {
+        Role role = faulty.role();
+        Map<String, Long> counters = counters(faulty);
+        ReplicatedLog log = logs.get(role);
+        Set<Role> leads = log != null && log.isLeader() ? Set.of(role) : Set.of();
+        if (!(faulty.machine() instanceof Broker broker)) {
+            long rooms = counters.getOrDefault(Status.key(role, "rooms"), 0L);
+            return new Status(counters, leads, rooms, false, faulty.audioSentAgoNs());
         }
+        Catalog catalog = broker.catalog();
+        Room asked = catalog.room(room);
+        long rooms = catalog.rooms().values().stream()
+                .filter(each -> brokers(catalog, each))
+                .count();
+        return new Status(counters, leads, rooms, asked != null && brokers(catalog, asked), faulty.audioSentAgoNs());
+    }
 
-        void addCounters(Role role, FaultyRole faulty) {
-            faulty.counters().snapshot().forEach((name, value) -> counters.put(Status.key(role, name), value));
-        }
+    private boolean brokers(Catalog catalog, Room room) {
+        Node broker = catalog.broker(room, self.lane());
+        return broker != null && broker.name().equals(self.name());
+    }
 
-        void add(Role role, FaultyRole faulty) {
-            addCounters(role, faulty);
-            faulty.forEachAudioPeer((peer, agoNs) -> audioSentAgoNs.merge(peer, agoNs, Math::min));
-            ReplicatedLog log = logs.get(role);
-            if (log != null && log.isLeader()) {
-                leads.add(role);
-            }
-            if (faulty.machine() instanceof Broker broker) {
-                Catalog catalog = broker.catalog();
-                Room asked = catalog.room(room);
-                carries = asked != null && brokers(catalog, asked);
-                rooms += catalog.rooms().values().stream()
-                        .filter(each -> brokers(catalog, each))
-                        .count();
-            } else {
-                rooms += counters.getOrDefault(Status.key(role, "rooms"), 0L);
-            }
-        }
-
-        private boolean brokers(Catalog catalog, Room each) {
-            Node broker = catalog.broker(each, self.lane());
-            return broker != null && broker.name().equals(self.name());
-        }
-
-        Status status() {
-            return new Status(counters, leads, rooms, carries, audioSentAgoNs);
-        }
+    private static Map<String, Long> counters(FaultyRole faulty) {
+        Map<String, Long> counters = new TreeMap<>();
+        faulty.counters().snapshot().forEach((name, value) -> counters.put(Status.key(faulty.role(), name), value));
+        return counters;
     }
 }

@@ -16,7 +16,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
-import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
@@ -102,6 +101,7 @@ public final class HostRun implements Premises {
     }
 
     private HostLog play(HostRig rig, HostClock clock, Path out, Consumer<String> progress) throws IOException {
+        RealRig.warmUpFor(plan.listeners().getOrDefault(self.name(), 0L));
         // An old reading has drifted, however short its round trip was.
         director.runUntil(SET_CLOCK_NS - 5 * Timing.SECOND);
         clock.forget();
@@ -156,11 +156,9 @@ public final class HostRun implements Premises {
 
     @Override
     public void describe(List<Node> nodes) throws IOException {
-        VoiceTuning tuning = new VoiceTuning(plan.hosts().framesPerDatagram(), VoiceTuning.AUTO, "");
-        List<NodeConfig> configs = nodes.stream()
-                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(tuning) : NodeConfig.of(node))
-                .toList();
-        SafeFiles.writePublic(dir.clusterFile(), new ClusterFile(configs).toToml());
+        int cores = self.takes(HostList.Duty.LISTENERS) ? self.cores() / 2 : self.cores();
+        ClusterFile file = clusterFile(nodes, plan.hosts().framesPerDatagram(), cores);
+        SafeFiles.writePublic(dir.clusterFile(), file.toToml());
     }
 
     /** By the address as the host list writes it, which is what the certificates name. */

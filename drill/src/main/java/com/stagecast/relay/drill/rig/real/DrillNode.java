@@ -65,7 +65,7 @@ public final class DrillNode {
                 .orElseThrow();
         Harness harness = harness(self, nodes, first);
         RunningNode node = RunningNode.start(dir, name, harness);
-        CompletableFuture<?> _ = node.failure().thenAccept(DrillNode::die);
+        var _ = node.failure().thenAccept(DrillNode::die);
         var _ = writer.scheduleWithFixedDelay(
                 () -> reply(new Order.Reply(0, harness.counters())), 0, COUNTERS_EVERY_MS, TimeUnit.MILLISECONDS);
         while ((line = orders.readLine()) != null) {
@@ -76,8 +76,7 @@ public final class DrillNode {
             }
             harness.impose(order.conditions());
             if (order.room() != null) {
-                harness.report(
-                        order.room(), status -> writer.execute(() -> reply(new Order.Reply(order.id(), status))));
+                var _ = harness.report(order.room()).thenAcceptAsync(status -> reply(new Order.Reply(order.id(), status)), writer);
             }
         }
     }

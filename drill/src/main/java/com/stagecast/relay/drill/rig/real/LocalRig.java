@@ -4,13 +4,12 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Share;
-import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +53,7 @@ public final class LocalRig extends RealRig {
             layout.nodes().forEach(fleet::start);
             LocalRig rig = new LocalRig(new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director);
             stop = rig::close;
+            warmUpFor(ProcessFleet.listeners(scenario));
             rig.awaitReady(fleet, director);
             rig.injector().copyDisks();
             director.setZero(System.nanoTime());
@@ -90,8 +90,7 @@ public final class LocalRig extends RealRig {
 
     /** How many threads of this machine carry a scenario's clients. */
     static int shardsFor(Scenario scenario) {
-        long listeners =
-                scenario.rooms().stream().mapToLong(RoomGroup::listeners).sum();
+        long listeners = ProcessFleet.listeners(scenario);
         int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
         return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most);
     }
@@ -121,7 +120,8 @@ public final class LocalRig extends RealRig {
 
         @Override
         public void describe(List<Node> nodes) throws IOException {
-            ClusterDir.create(dir.path(), ClusterFile.of(nodes));
+            int cores = Runtime.getRuntime().availableProcessors() / 2;
+            ClusterDir.create(dir.path(), clusterFile(nodes, VoiceTuning.AUTO, cores));
         }
     }
 }

@@ -1,7 +1,11 @@
 package com.stagecast.relay.drill.rig.real;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.VoiceTuning;
 import java.io.IOException;
 import java.util.List;
 
@@ -16,4 +20,15 @@ public interface Premises {
 
     /** Brings the cluster file and the keys into line with these nodes. */
     void describe(List<Node> nodes) throws IOException;
+
+    /** The voice servers here divide the cores between them, where each alone would start a sender for every core. */
+    default ClusterFile clusterFile(List<Node> nodes, int framesPerDatagram, int cores) {
+        long servers = nodes.stream()
+                .filter(node -> node.has(Role.VOICE) && isHere(node))
+                .count();
+        VoiceTuning tuning = new VoiceTuning(framesPerDatagram, Math.clamp(cores / Math.max(1, servers), 1, 8), "");
+        return new ClusterFile(nodes.stream()
+                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(tuning) : NodeConfig.of(node))
+                .toList());
+    }
 }

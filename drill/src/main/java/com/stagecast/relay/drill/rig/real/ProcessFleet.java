@@ -12,6 +12,7 @@ import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -36,12 +37,14 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     /** Up to here the JVM that starts soonest is fast enough. */
     private static final int LIGHT_LISTENERS = 2000;
 
+    private static final int LIGHT_CONTROL_LISTENERS = 30_000;
     private static final int LIGHT_ROOMS = 100;
 
     private final Layout layout;
     private final Premises premises;
     private final LocalCluster cluster;
-    private final Jvm jvm;
+    private final long listeners;
+    private final long rooms;
     private final Disks disks;
     private final boolean rollsBack;
     private final Map<String, Tenant> tenants = new LinkedHashMap<>();
@@ -66,12 +69,20 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
         this.layout = layout;
         this.premises = premises;
         cluster = new LocalCluster(premises.dir());
-        boolean light =
-                scenario.rooms().stream().mapToLong(RoomGroup::listeners).sum() <= LIGHT_LISTENERS
-                        && scenario.rooms().stream().mapToLong(RoomGroup::count).sum() <= LIGHT_ROOMS;
-        jvm = (light ? Jvm.LIGHT : Jvm.LOADED).running(DrillNode.class);
+        listeners = listeners(scenario);
+        rooms = scenario.rooms().stream().mapToLong(RoomGroup::count).sum();
         rollsBack = has(scenario, Fault.Kind.DISK_ROLLBACK);
         disks = disks(has(scenario, Fault.Kind.POWER_LOSS));
+    }
+
+    static long listeners(Scenario scenario) {
+        return scenario.rooms().stream().mapToLong(RoomGroup::listeners).sum();
+    }
+
+    private Jvm jvm(Node node) {
+        boolean light =
+                rooms <= LIGHT_ROOMS && listeners <= (node.has(Role.VOICE) ? LIGHT_LISTENERS : LIGHT_CONTROL_LISTENERS);
+        return (light ? Jvm.LIGHT : Jvm.LOADED).running(DrillNode.class);
     }
 
     private static boolean has(Scenario scenario, Fault.Kind kind) {
@@ -109,7 +120,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
             if (tenant != null && tenant.life == null) {
                 awaitDeath(tenant);
                 tenant.life = new NodeProcess(
-                        cluster.start(node.name(), disks.attach(node, jvm)),
+                        cluster.start(node.name(), disks.attach(node, jvm(node))),
                         how -> deaths.add(node.name() + " died unasked (" + how + "); see " + log(node)));
                 brief(tenant);
             }
