@@ -77,7 +77,7 @@ final class Faults {
         incidents.add(incident);
         progress.accept(incident.toString());
         if (!injection.tookMajority()) {
-            timeControl(incident, injection, startNs);
+            timeControl(fault, incident, injection, startNs);
         }
         if (timed.handoffAfterNs() >= 0) {
             stage.at(
@@ -85,15 +85,15 @@ final class Faults {
                     () -> rooms.chair(fault.group()).ifPresent(Chair::force));
         }
         if (undone) {
-            stage.at(incident.endNs(), () -> undo(incident, injection));
+            stage.at(incident.endNs(), () -> undo(fault, incident, injection));
         }
     }
 
-    private void undo(Incident incident, Injection injection) {
+    private void undo(Fault fault, Incident incident, Injection injection) {
         injection.undo().run();
         progress.accept("undone: " + incident);
         if (injection.tookMajority()) {
-            timeControl(incident, injection, incident.endNs());
+            timeControl(fault, incident, injection, incident.endNs());
         }
     }
 
@@ -108,11 +108,13 @@ final class Faults {
     }
 
     /** A write to the registry is a new room, and a write to a directory is a join. */
-    private void timeControl(Incident incident, Injection injection, long fromNs) {
+    private void timeControl(Fault fault, Incident incident, Injection injection, long fromNs) {
         if (!stage.rig.share().directs()) {
             return;
         }
-        if (injection.victims().stream().anyMatch(node -> node.has(Role.REGISTRY))) {
+        // Of many hosts, only the leader's own knows that it was picked.
+        if (fault.target() == Fault.Target.REGISTRY
+                || injection.victims().stream().anyMatch(node -> node.has(Role.REGISTRY))) {
             awaitingWriteSinceNs.put(incident, fromNs);
             probe.write(() -> onWritten(incident));
         }

@@ -20,7 +20,6 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +75,8 @@ public final class DrillNode {
             }
             harness.impose(order.conditions());
             if (order.room() != null) {
-                var _ = harness.report(order.room()).thenAcceptAsync(status -> reply(new Order.Reply(order.id(), status)), writer);
+                var _ = harness.report(order.room())
+                        .thenAcceptAsync(status -> reply(new Order.Reply(order.id(), status)), writer);
             }
         }
     }

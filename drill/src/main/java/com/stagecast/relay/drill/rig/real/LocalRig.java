@@ -107,7 +107,7 @@ public final class LocalRig extends RealRig {
         return Share.ALL;
     }
 
-    private record Alone(ClusterDir dir) implements Premises {
+    record Alone(ClusterDir dir) implements Premises {
         @Override
         public boolean isHere(Node node) {
             return true;
