@@ -22,8 +22,11 @@ import java.util.random.RandomGenerator;
 final class Flood {
     private static final long INTERVAL_NS = 2 * Timing.MS;
 
-    /** With the interval: 10,000 datagrams of noise a second, and as many requests on each link. */
+    /** With the interval: 10,000 datagrams of noise a second. */
     private static final int BURST = 20;
+
+    /** 25,000 a second on each link. The true role keeps taking its links back, so about half arrive. */
+    private static final int REQUESTS = 50;
 
     private static final Topic[] TOPICS = Topic.values();
 
@@ -67,6 +70,8 @@ final class Flood {
             burstAtNs = env.nowNs() + INTERVAL_NS;
             for (int i = 0; i < BURST; i++) {
                 sendNoise();
+            }
+            for (int i = 0; i < REQUESTS; i++) {
                 outside.forEach(peer -> mesh.links(peer).forEach(this::sendRequest));
             }
         }
