@@ -12,6 +12,7 @@ import com.stagecast.relay.drill.rig.real.LocalRig;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,20 +72,29 @@ public final class DrillCommand implements Callable<Integer> {
         Scenario written = Scenario.read(file);
         Scenario scenario = seed == null ? written : written.withSeed(seed);
         output.check();
-        if (against != null) {
-            if (simulated) {
-                throw new IllegalArgumentException("--sim and --against exclude each other");
-            }
-            try (Rig rig = DeployedRig.connect(scenario, against, cluster.dir())) {
-                return output.publish(play(scenario, rig));
-            }
+        if (against != null && simulated) {
+            throw new IllegalArgumentException("--sim and --against exclude each other");
         }
-        if (!simulated) {
+        Report report;
+        try {
+            report = play(scenario);
+        } catch (IOException | UncheckedIOException e) {
+            // Status 1 would say that the relay broke a limit.
+            System.err.println("VOID: the drill could not be played: " + e.getMessage());
+            return Verdict.VOID.exitStatus();
+        }
+        return output.publish(report);
+    }
+
+    private Report play(Scenario scenario) throws IOException {
+        if (against == null && !simulated) {
             System.out.println("Starting the cluster...");
-            return output.publish(playForReal(scenario, LocalRig::start));
+            return playForReal(scenario, LocalRig::start);
         }
-        try (Rig rig = new SimRig(scenario.scale(), scenario.seed())) {
-            return output.publish(play(scenario, rig));
+        try (Rig rig = against == null
+                ? new SimRig(scenario.scale(), scenario.seed())
+                : DeployedRig.connect(scenario, against, cluster.dir())) {
+            return play(scenario, rig);
         }
     }
 

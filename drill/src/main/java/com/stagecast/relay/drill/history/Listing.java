@@ -33,10 +33,10 @@ public final class Listing {
         this.tally = tally;
     }
 
-    /** Takes a read that began and ended while the listener sat at {@code told}. */
-    public void onRead(Seating told, @Nullable Assignment read, long nowNs) {
+    /** Takes a read that began and ended while the listener sat at {@code told}; {@code troubled} if its own link is bad. */
+    public void onRead(Seating told, boolean troubled, @Nullable Assignment read, long nowNs) {
         first = first == null ? told : first;
-        moved |= !told.equals(first);
+        moved |= troubled || !told.equals(first);
         if (read != null
                 && read.generation() >= told.generation()
                 && read.cell().equals(told.cell())) {
@@ -59,6 +59,12 @@ public final class Listing {
         if (read != null && programme.faultyNs(gaveUpNs, nowNs) == 0) {
             tally.count(Key.HALF_JOINS, nowNs, who + " gave up its join 10 s ago, but the directory has " + read);
         }
+    }
+
+    /** The listener knows that it has no seat just now, so no listing is owed. */
+    public void onUnseated() {
+        moved |= first != null;
+        wrongSinceNs = NEVER;
     }
 
     public boolean isInDoubt() {

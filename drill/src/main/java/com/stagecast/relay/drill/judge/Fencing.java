@@ -19,6 +19,11 @@ final class Fencing {
     /** One that has not ended says nothing until it has taken longer than this. */
     private static final long OVERDUE_NS = Timing.SECOND;
 
+    private static final long STUCK_NS = 5 * Timing.SECOND;
+
+    /** Hand-offs that left a room silent for seconds, with no fault to account for it. */
+    final List<Timed> stuck = new ArrayList<>();
+
     final List<Timed> handoffs = new ArrayList<>();
 
     private final Evidence evidence;
@@ -86,7 +91,15 @@ final class Fencing {
     }
 
     private void add(Tally.Handoff handoff, long endNs, String what) {
-        boolean calm = evidence.programme.faultyNs(handoff.requestedNs(), endNs) == 0;
-        handoffs.add(new Timed(endNs - handoff.requestedNs(), handoff.requestedNs(), what, calm));
+        long faultyNs = evidence.programme.faultyNs(handoff.requestedNs(), endNs);
+        Timed timed = new Timed(endNs - handoff.requestedNs(), handoff.requestedNs(), what, faultyNs == 0);
+        handoffs.add(timed);
+        // A grant rightly stays pending for as long as the registry or enough cells are out of reach.
+        boolean barred = evidence.incidents.stream()
+                .filter(incident -> incident.noControl() || !incident.failedCells().isEmpty())
+                .anyMatch(incident -> incident.overlaps(handoff.requestedNs(), endNs));
+        if (timed.tookNs - faultyNs >= STUCK_NS && !barred) {
+            stuck.add(timed);
+        }
     }
 }

@@ -50,7 +50,7 @@ public final class Judge {
             }
         }
         Map<Key, List<String>> witnesses = witnesses();
-        Limits limits = new Limits(evidence, silences, values, witnesses);
+        Limits limits = new Limits(evidence, silences, fencing, values, witnesses);
         return new Report(
                 evidence.scenario,
                 limits.verdict(),
@@ -62,7 +62,7 @@ public final class Judge {
                 evidence.incidents.stream()
                         .map(incident -> new Report.Aftermath(incident, valuesOf(silences.ofIncident(incident.id()))))
                         .toList(),
-                timeline(),
+                Timeline.of(evidence, silences),
                 evidence.counters);
     }
 
@@ -94,6 +94,9 @@ public final class Judge {
         details.put("listeners_never_heard", (double) tally.get(Sum.NEVER_HEARD));
         details.put("clock_error_ms", evidence.clockErrorNs / 1e6);
         details.put("client_lag_ms", evidence.lag.value() / 1e6);
+        silences.gaps.stream()
+                .filter(Period.Gap::cleanLink)
+                .forEach(gap -> details.merge("gap_ms_on_clean_links", gap.lengthNs() / 1e6, Math::max));
         details.put("first_frame_s_in_faults_or_on_lossy_links", silences.firstFrameInFaults.value());
         long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
         if (lossyOwed > 0) {
@@ -138,29 +141,5 @@ public final class Judge {
         }
         valuesOf(silences.ofCell(name)).forEach((key, value) -> detail.put(key.word(), value));
         return detail;
-    }
-
-    private List<Report.Moment> timeline() {
-        List<Report.Moment> timeline = new ArrayList<>();
-        for (int index = 0; index < evidence.programme.periods(); index++) {
-            long endNs = Math.min(evidence.scenario.runNs(), (index + 1) * evidence.programme.periodNs());
-            long seated = tally.seated.getOrDefault(index, 0L);
-            Report.Moment moment = new Report.Moment(endNs / 1e9, seated, new TreeMap<>(), new TreeMap<>());
-            for (Map.Entry<String, CellTally> cell : tally.cells.entrySet()) {
-                Period period = cell.getValue().periods.get(index);
-                if (period != null && period.latency.getTotalCount() > 0) {
-                    moment.latencyP99Ms().put(cell.getKey(), Histograms.millisAt(period.latency, 99));
-                }
-                if (period != null && period.gap != null) {
-                    moment.gapMs().put(cell.getKey(), period.gap.lengthNs() / 1e6);
-                }
-            }
-            timeline.add(moment);
-        }
-        for (Period.Gap gap : silences.lastSilences) {
-            int index = Math.clamp(gap.toNs() / evidence.programme.periodNs(), 0, timeline.size() - 1);
-            timeline.get(index).gapMs().merge(gap.who().cell(), gap.lengthNs() / 1e6, Math::max);
-        }
-        return timeline;
     }
 }

@@ -31,8 +31,19 @@ public record Report(
     /** A fault or an event, and the worst that listeners heard near it. */
     public record Aftermath(Incident incident, Map<Key, Double> values) {}
 
-    /** One period of the run, which ends at {@code atS}. The maps are by cell. */
-    public record Moment(double atS, long seated, Map<String, Double> latencyP99Ms, Map<String, Double> gapMs) {}
+    /**
+     * One period of the run, which ends at {@code atS}. The maps are by cell.
+     *
+     * @param gapMs on clean links
+     * @param rejoinS for the listeners of a cell that was out of service
+     */
+    public record Moment(
+            double atS,
+            long seated,
+            Map<String, Double> latencyP99Ms,
+            Map<String, Double> gapMs,
+            Map<String, Double> lossyGapMs,
+            Map<String, Double> rejoinS) {}
 
     /** A key's value, or NaN if it was not measured. */
     public double value(Key key) {

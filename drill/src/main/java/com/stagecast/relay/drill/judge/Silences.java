@@ -24,8 +24,10 @@ final class Silences {
     private final Evidence evidence;
     private final Tally tally;
 
-    /** The gaps that never ended, which no period has. */
-    final List<Period.Gap> lastSilences = new ArrayList<>();
+    /** The longest gaps in cells that were in service, and in those that were not. */
+    final List<Period.Gap> gaps = new ArrayList<>();
+
+    final List<Period.Gap> rejoins = new ArrayList<>();
 
     Finding firstFrameInFaults = Finding.of(0);
 
@@ -52,20 +54,25 @@ final class Silences {
     }
 
     private void judge(Period period) {
-        Period.Gap gap = period.gap;
-        if (gap != null) {
-            String what = "%s heard nothing from %.3f s".formatted(gap.who(), gap.fromNs() / 1e9);
-            judge(gap, period.missedInFaults, what);
+        if (period.cleanGap != null) {
+            judge(period.cleanGap, period.missedInFaults, "");
+        }
+        if (period.lossyGap != null) {
+            judge(period.lossyGap, 0, "");
         }
     }
 
-    private void judge(Period.Gap gap, long missedInFaults, String what) {
+    private void judge(Period.Gap gap, long missedInFaults, String until) {
+        String what = "%s%s heard nothing from %.3f s%s"
+                .formatted(gap.who(), gap.cleanLink() ? "" : " (lossy link)", gap.fromNs() / 1e9, until);
         String cell = gap.who().cell();
         Optional<Incident> failure = evidence.failureOf(cell, gap.fromNs(), gap.toNs());
         if (failure.isPresent()) {
             measure(Key.REJOIN_S, gap.lengthNs() / 1e9, gap.toNs(), what, cell, failure.map(Incident::id));
+            rejoins.add(gap);
             return;
         }
+        gaps.add(gap);
         double gapMs = gap.lengthNs() / 1e6;
         Optional<String> near = evidence.near(gap.fromNs(), gap.toNs()).map(Incident::id);
         measure(Key.GAP_MS, gapMs, gap.toNs(), what, cell, near);
@@ -94,19 +101,17 @@ final class Silences {
         }
         long inFaults = Math.min(frames, evidence.programme.faultyNs(wait.fromNs(), dueNs) / Script.SLOT_NS);
         long missed = frames - inFaults;
-        String what = "%s heard nothing from %.3f s to its end".formatted(wait.who(), wait.fromNs() / 1e9);
         boolean clean = wait.played() >= 0;
         CellTally cell = tally.cell(wait.who().cell());
         if (clean) {
             cell.missed += missed * wait.listeners();
             double share = missed == 0 ? 1 : (double) wait.played() / (wait.played() + missed);
-            tally.measure(Key.DELIVERED_WORST_LISTENER, share, wait.toNs(), what);
+            tally.measure(Key.DELIVERED_WORST_LISTENER, share, wait.toNs(), wait.who() + " never resumed");
         } else {
             tally.add(Tally.Sum.LOSSY_MISSED, missed * wait.listeners());
         }
-        Period.Gap gap = new Period.Gap(owedNs, wait.fromNs(), wait.toNs(), wait.who());
-        judge(gap, clean ? inFaults * wait.listeners() : 0, what);
-        lastSilences.add(gap);
+        Period.Gap gap = new Period.Gap(owedNs, wait.fromNs(), wait.toNs(), wait.who(), clean);
+        judge(gap, clean ? inFaults * wait.listeners() : 0, " to its end");
     }
 
     private void judgeFirstWait(Wait wait, long waitedNs) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the assignments of a sample of listeners again and again, and holds them against what each was told. */
 final class Audit {
     private static final int LEAST_SAMPLE = 32;
-    private static final int LISTENERS_PER_SAMPLE = 2000;
+    private static final int LISTENERS_PER_SAMPLE = 5000;
     private static final long EVERY_NS = 2 * Timing.SECOND;
 
     private final Stage stage;
@@ -57,6 +57,7 @@ final class Audit {
         private volatile @Nullable Seating seating;
         private volatile long departedNs = Long.MAX_VALUE;
         private volatile boolean acknowledged;
+        private volatile boolean troubled;
 
         private Subject(String room, String participant) {
             this.room = room;
@@ -64,7 +65,8 @@ final class Audit {
             listing = new Listing(participant + " in " + room, stage.programme, stage.tally);
         }
 
-        void onSeating(@Nullable Seating now) {
+        void onSeating(@Nullable Seating now, boolean hasOwnTroubles) {
+            troubled = hasOwnTroubles;
             seating = departedNs == Long.MAX_VALUE ? now : null; // one whose room is ending may still get its seat
             if (now != null && !acknowledged) {
                 acknowledged = true;
@@ -101,6 +103,7 @@ final class Audit {
             Seating told = seating;
             if (told == null) {
                 doubtful.remove(this);
+                listing.onUnseated();
                 return;
             }
             reading++;
@@ -109,7 +112,7 @@ final class Audit {
                 doubtful.remove(this);
                 if (told.equals(seating) && answer instanceof Admin.Answer.Done<Admin.Assignment> done) {
                     stage.tally.add(Tally.Sum.ASSIGNMENTS_CHECKED, 1);
-                    listing.onRead(told, done.value(), stage.nowNs());
+                    listing.onRead(told, troubled, done.value(), stage.nowNs());
                     if (listing.isInDoubt()) {
                         doubtful.add(this);
                     }

@@ -46,7 +46,7 @@ final class Place {
     }
 
     boolean isSeated() {
-        return visit != null && !visit.cell().isEmpty();
+        return visit != null && visit.isListening();
     }
 
     boolean sitsIn(String cell) {

@@ -43,6 +43,7 @@ final class Visit implements ListenerEvents {
     private long datagrams;
     private boolean judging = true;
     private boolean refused;
+    private boolean reconnecting;
 
     /** Whether its own link or device gives it reason to change servers, and to hear less than others. */
     private boolean troubled;
@@ -82,10 +83,19 @@ final class Visit implements ListenerEvents {
         return seating == null ? "" : seating.cell();
     }
 
+    /** Whether it has a seat, and its SDK has not given up on that. */
+    boolean isListening() {
+        return seating != null && !reconnecting;
+    }
+
     void freeze(long forNs) {
         if (phone != null) {
             phone.device.freeze(forNs);
             phone.onStall(stage.rig.nowNs(), stage.rig.nowNs() + forNs);
+            if (subject != null) {
+                subject.onSeating(null, true); // it may lose its seat, and cannot be told
+                place.crew.at(stage.nowNs() + forNs, this::tellAudit);
+            }
         }
     }
 
@@ -147,6 +157,8 @@ final class Visit implements ListenerEvents {
 
     @Override
     public void onState(ListenerState state, Cause cause) {
+        reconnecting = state != ListenerState.LISTENING;
+        tellAudit();
         if (!judging) {
             return;
         }
@@ -194,8 +206,12 @@ final class Visit implements ListenerEvents {
             stage.census.add(room.group().id(), now.server(), 1);
         }
         seating = now;
+        tellAudit();
+    }
+
+    private void tellAudit() {
         if (subject != null) {
-            subject.onSeating(now);
+            subject.onSeating(isListening() ? seating : null, troubled);
         }
     }
 
@@ -236,6 +252,7 @@ final class Visit implements ListenerEvents {
         place.crew.at(stage.nowNs() + (long) (place.random.nextExponential() * (double) meanNs), () -> {
             if (judging && phone != null) {
                 troubled = true;
+                tellAudit();
                 ear.excuses().onAddressChange();
                 phone.changeAddress();
             }
@@ -283,6 +300,7 @@ final class Visit implements ListenerEvents {
         @Override
         public void onStall(long fromNs, long untilNs) {
             troubled = true;
+            tellAudit();
             ear.excuses().onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
         }
 

@@ -21,6 +21,7 @@ public final class Programme {
     private final List<List<Venue>> venuesByGroup = new ArrayList<>();
     private final int[] faultyTicksBefore;
     private final long periodNs;
+    private final int periods;
     private int listeners;
 
     public Programme(Scenario scenario) {
@@ -34,6 +35,7 @@ public final class Programme {
             venuesByGroup.add(List.copyOf(venues));
         }
         periodNs = Math.ceilDiv(scenario.runNs(), MOST_PERIODS * Timing.SECOND) * Timing.SECOND;
+        periods = (int) Math.ceilDiv(scenario.runNs(), periodNs);
         faultyTicksBefore = new int[(int) (scenario.runNs() / TICK_NS) + 2];
         for (TimedFault fault : scenario.faults()) {
             markFaulty(fault.atNs(), fault.lastsNs());
@@ -79,7 +81,11 @@ public final class Programme {
     }
 
     public int periods() {
-        return (int) Math.ceilDiv(scenario.runNs(), periodNs);
+        return periods;
+    }
+
+    public int periodAt(long timeNs) {
+        return Math.clamp(timeNs / periodNs, 0, periods - 1);
     }
 
     /** How much of a stretch of time lies in a fault, or in the second after one. */

@@ -41,6 +41,7 @@ public final class Ear {
 
     private long played;
     private long missed;
+    private long lostByLink;
 
     /** Starts the wait for the first frame. {@code event} is the one that caused this join, or -1. */
     public Ear(
@@ -93,7 +94,7 @@ public final class Ear {
         }
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
-        int period = Math.clamp(nowNs / programme.periodNs(), 0, programme.periods() - 1);
+        int period = programme.periodAt(nowNs);
         if (!hasHeard()) {
             endFirstWait(nowNs, true);
         } else if (owed > lastOwed) {
@@ -127,7 +128,7 @@ public final class Ear {
         if (!cleanLink) {
             tally.add(Sum.LOSSY_PLAYED, played);
             tally.add(Sum.LOSSY_MISSED, missed);
-            tally.add(Sum.LOSSY_LOST_BY_LINK, excuses.lostFramesInAll);
+            tally.add(Sum.LOSSY_LOST_BY_LINK, lostByLink);
         } else if (played > 0 && tally.isWorst(Key.DELIVERED_WORST_LISTENER, share())) {
             String what = "%s missed %d of %d frames".formatted(who, missed, played + missed);
             tally.measure(Key.DELIVERED_WORST_LISTENER, share(), nowNs, what);
@@ -153,8 +154,12 @@ public final class Ear {
             return;
         }
         Period ending = lastCell.period(period);
-        if (ending.isLongest(gapNs)) {
-            ending.gap = new Period.Gap(gapNs, lastPlayedNs, nowNs, lastWho);
+        if (ending.isLongest(gapNs, cleanLink)) {
+            ending.add(new Period.Gap(gapNs, lastPlayedNs, nowNs, lastWho, cleanLink));
+        }
+        // What a link loses in a silence may be beacons, and what it loses in a fault is not in the share.
+        if (excuses.lostFrames() > 0 && silenceNs == 0 && programme.faultyNs(lastPlayedNs, nowNs) == 0) {
+            lostByLink += excuses.lostFrames();
         }
         int skipped = owedSince - (isOwed ? 1 : 0);
         if (skipped > 0 && !excuses.wasStalled(script.captureNs(lastSlot), nowNs)) {

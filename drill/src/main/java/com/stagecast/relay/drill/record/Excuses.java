@@ -15,8 +15,6 @@ public final class Excuses {
     private int framesInThisDatagram;
     private boolean addressChanged;
 
-    long lostFramesInAll;
-
     /** The link or the device holds everything back for this stretch. */
     public void onStall(long fromNs, long untilNs) {
         if (fromNs > stallUntilNs) {
@@ -36,11 +34,14 @@ public final class Excuses {
     /** A lost datagram is taken to have held as many frames as the last that arrived. */
     public void onAudioDatagramLost() {
         lostFrames += framesInLastDatagram;
-        lostFramesInAll += framesInLastDatagram;
     }
 
     public void onAddressChange() {
         addressChanged = true;
+    }
+
+    int lostFrames() {
+        return lostFrames;
     }
 
     boolean hasAddressChanged() {

@@ -11,21 +11,31 @@ public final class Period {
     /** Frames that listeners on clean links missed in a fault, in the gaps that ended here. */
     public long missedInFaults;
 
-    /** The longest gap that ended here. It belongs to the cell in which it began. */
-    public @Nullable Gap gap;
+    /** The longest gap that ended here on a clean link. It belongs to the cell in which it began. */
+    public @Nullable Gap cleanGap;
+
+    /** Kept apart, since waits for repairs would hide what a fault does. */
+    public @Nullable Gap lossyGap;
 
     /** The time between two played frames; {@code lengthNs} leaves out silence and the link's own losses. */
-    public record Gap(long lengthNs, long fromNs, long toNs, Who who) {}
+    public record Gap(long lengthNs, long fromNs, long toNs, Who who, boolean cleanLink) {}
 
-    boolean isLongest(long gapNs) {
-        return gap == null || gapNs > gap.lengthNs;
+    boolean isLongest(long gapNs, boolean cleanLink) {
+        Gap known = cleanLink ? cleanGap : lossyGap;
+        return known == null || gapNs > known.lengthNs;
+    }
+
+    void add(@Nullable Gap gap) {
+        if (gap != null && isLongest(gap.lengthNs, gap.cleanLink)) {
+            cleanGap = gap.cleanLink ? gap : cleanGap;
+            lossyGap = gap.cleanLink ? lossyGap : gap;
+        }
     }
 
     void add(Period other) {
         latency.add(other.latency);
         missedInFaults += other.missedInFaults;
-        if (other.gap != null && isLongest(other.gap.lengthNs)) {
-            gap = other.gap;
-        }
+        add(other.cleanGap);
+        add(other.lossyGap);
     }
 }

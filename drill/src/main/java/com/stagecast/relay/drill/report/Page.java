@@ -35,7 +35,9 @@ final class Page {
         page.heading();
         List<String> cells = List.copyOf(report.cells().keySet());
         page.legend(cells);
-        page.chart("Longest gap of any listener, ms", cells, Report.Moment::gapMs, Key.GAP_MS);
+        page.chart("Longest gap of any listener on a clean link, ms", cells, Report.Moment::gapMs, Key.GAP_MS);
+        page.chart("Longest gap of any listener on a lossy link, ms", cells, Report.Moment::lossyGapMs, Key.GAP_MS);
+        page.chart("Longest time to hear again after a cell failed, s", cells, Report.Moment::rejoinS, Key.REJOIN_S);
         page.chart("Capture to play at p99, ms", cells, Report.Moment::latencyP99Ms, Key.LATENCY_P99_MS);
         page.chart("Listeners seated", List.of("all"), at -> Map.of("all", (double) at.seated()), Key.LISTENERS_PEAK);
         page.tables();
@@ -70,6 +72,9 @@ final class Page {
 
     private void chart(
             String title, List<String> series, Function<Report.Moment, Map<String, Double>> values, Key key) {
+        if (report.timeline().stream().map(values).allMatch(Map::isEmpty)) {
+            return;
+        }
         double limit = report.scenario().limits().getOrDefault(key, Double.NaN);
         html.append("<h2>" + title + "</h2>\n" + Chart.of(report, series, values, limit) + "\n");
     }

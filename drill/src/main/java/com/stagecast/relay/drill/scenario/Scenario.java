@@ -42,6 +42,9 @@ public record Scenario(
     public record LinkShare(Link link, double share) {}
 
     public static Scenario read(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new BadScenarioException(file + " is a folder, not a scenario");
+        }
         return parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
     }
 
@@ -83,6 +86,9 @@ public record Scenario(
 
     private static Scenario fromTable(Table in, String source, @Nullable Long chosenSeed) {
         in.require("name", "scale", "rooms");
+        if (in.text("name", "").isBlank()) {
+            throw in.bad("name", "is empty");
+        }
         long writtenSeed = in.wholeLong("seed", 1);
         long seed = chosenSeed == null ? writtenSeed : chosenSeed;
         Extent extent = in.table("scale", Extent::read);

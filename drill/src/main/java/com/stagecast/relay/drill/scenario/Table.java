@@ -102,7 +102,7 @@ public final class Table {
     }
 
     public double share(String key) {
-        return number(key, 0, 1);
+        return get(key).isBoolean() ? get(key).asInt() : number(key, 0, 1);
     }
 
     long secondsAsNs(String key) {

@@ -25,24 +25,24 @@ class ListingTest {
 
     @Test
     void catchesAnAcknowledgedJoinThatIsNotListed() {
-        listing.onRead(TOLD, null, SECOND);
+        listing.onRead(TOLD, false, null, SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.HALF_JOINS);
     }
 
     @Test
     void letsAListingLapseAfterAFaultButNotForGood() {
-        listing.onRead(TOLD, LISTED, SECOND);
-        listing.onRead(TOLD, null, 21 * SECOND);
-        listing.onRead(TOLD, new Assignment("east", 4, "voice-1"), 34 * SECOND);
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        listing.onRead(TOLD, false, null, 21 * SECOND);
+        listing.onRead(TOLD, false, new Assignment("east", 4, "voice-1"), 34 * SECOND);
         assertThat(tally.counts).isEmpty();
-        listing.onRead(TOLD, null, 36 * SECOND);
+        listing.onRead(TOLD, false, null, 36 * SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);
     }
 
     @Test
     void catchesAMoveThatTheListenerWasNotToldOf() {
-        listing.onRead(TOLD, LISTED, SECOND);
-        listing.onRead(TOLD, new Assignment("west", 6, "voice-9"), 2 * SECOND);
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        listing.onRead(TOLD, false, new Assignment("west", 6, "voice-9"), 2 * SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);
     }
 

@@ -77,6 +77,17 @@ class SilencesTest {
     }
 
     @Test
+    void failsARunWhoseHandoffNeverEndsThoughThatSilenceIsNoGap() {
+        Broadcast run = new Broadcast(1, LIMITS);
+        run.play(run.seat(), run.firstSlot, run.slotAt(3));
+        run.tally.offAir.add(new Tally.OffAir(0, run.script.captureNs(run.slotAt(3)), 10 * SECOND));
+        run.tally.handoffs.add(new Tally.Handoff(0, 3 * SECOND, 0, 10 * SECOND));
+        Report report = run.judge();
+        assertThat(report.value(Key.HANDOFF_P99_MS)).isEqualTo(7000);
+        assertThat(report.problems()).singleElement().asString().contains("whose speaker never spoke");
+    }
+
+    @Test
     void failsARunInWhichOneListenerNeverHears() {
         for (boolean seated : List.of(true, false)) {
             Broadcast run = new Broadcast(2, "");
