@@ -96,7 +96,8 @@ final class Fencing {
         handoffs.add(timed);
         // A grant rightly stays pending for as long as the registry or enough cells are out of reach.
         boolean barred = evidence.incidents.stream()
-                .filter(incident -> incident.noControl() || !incident.failedCells().isEmpty())
+                .filter(incident ->
+                        incident.noControl() || !incident.failedCells().isEmpty())
                 .anyMatch(incident -> incident.overlaps(handoff.requestedNs(), endNs));
         if (timed.tookNs - faultyNs >= STUCK_NS && !barred) {
             stuck.add(timed);

@@ -2,14 +2,12 @@ package com.stagecast.relay.drill.judge;
 
 import com.stagecast.relay.drill.record.CellTally;
 import com.stagecast.relay.drill.record.Finding;
-import com.stagecast.relay.drill.record.Histograms;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Period;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;

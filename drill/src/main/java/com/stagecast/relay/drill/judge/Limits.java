@@ -29,7 +29,12 @@ final class Limits {
     private final List<String> unproved = new ArrayList<>();
     private boolean unsafe;
 
-    Limits(Evidence evidence, Silences silences, Fencing fencing, Map<Key, Double> values, Map<Key, List<String>> witnesses) {
+    Limits(
+            Evidence evidence,
+            Silences silences,
+            Fencing fencing,
+            Map<Key, Double> values,
+            Map<Key, List<String>> witnesses) {
         this.evidence = evidence;
         evidence.scenario.limits().forEach((key, limit) -> check(key, limit, values, witnesses));
         evidence.incidents.forEach(incident -> checkRejoin(incident, silences.ofIncident(incident.id())));
@@ -41,7 +46,8 @@ final class Limits {
         }
         fencing.stuck.stream().findFirst().ifPresent(first -> {
             Finding finding = new Finding(0, first.requestedNs(), first.what());
-            broken.add(fencing.stuck.size() + " hand-offs took 5 s or more outside faults: " + evidence.describe(finding));
+            broken.add(
+                    fencing.stuck.size() + " hand-offs took 5 s or more outside faults: " + evidence.describe(finding));
         });
         checkRig();
         checkLoad();

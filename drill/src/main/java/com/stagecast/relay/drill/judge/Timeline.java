@@ -31,7 +31,9 @@ final class Timeline {
                     .merge(gap.who().cell(), gap.lengthNs() / 1e6, Math::max);
         }
         for (Period.Gap gap : silences.rejoins) {
-            moments.get(programme.periodAt(gap.toNs())).rejoinS().merge(gap.who().cell(), gap.lengthNs() / 1e9, Math::max);
+            moments.get(programme.periodAt(gap.toNs()))
+                    .rejoinS()
+                    .merge(gap.who().cell(), gap.lengthNs() / 1e9, Math::max);
         }
         return moments;
     }
