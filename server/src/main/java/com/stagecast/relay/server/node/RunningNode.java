@@ -101,6 +101,10 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void startRoles() throws IOException {
+        if (config.node().has(Role.VOICE)) {
+            Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
+            health.readyWhen("voice is warming up", () -> !warmUp.isAlive());
+        }
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE ? config.tuning().sending() : Sending.UDP;
