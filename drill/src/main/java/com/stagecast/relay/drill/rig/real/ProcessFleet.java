@@ -82,7 +82,15 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     private Jvm jvm(Node node) {
         boolean light =
                 rooms <= LIGHT_ROOMS && listeners <= (node.has(Role.VOICE) ? LIGHT_LISTENERS : LIGHT_CONTROL_LISTENERS);
-        return (light ? Jvm.LIGHT : Jvm.LOADED).running(DrillNode.class);
+        // Left alone, each JVM would start compiler, collector and worker threads for the whole machine.
+        long neighbours = nodes().stream()
+                .filter(premises::isHere)
+                .filter(each -> each.roles().equals(node.roles()))
+                .count();
+        long cores = Math.max(2, Runtime.getRuntime().availableProcessors() / neighbours);
+        return (light ? Jvm.LIGHT : Jvm.LOADED)
+                .with("-XX:ActiveProcessorCount=" + cores)
+                .running(DrillNode.class);
     }
 
     private static boolean has(Scenario scenario, Fault.Kind kind) {
