@@ -6,6 +6,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Holds the discipline that lets the shipped classes run in the simulation. Maven's modules hold the layering. */
@@ -32,8 +33,10 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(
-                        "java\\.(lang\\.Thread|util\\.Random|security\\.SecureRandom|time\\.Clock"
+                        "java\\.(lang\\.Thread|security\\.SecureRandom|time\\.Clock"
                                 + "|util\\.concurrent\\.(Executor|ThreadLocalRandom|locks).*|nio\\.(channels|file)\\..*|net\\..*Socket)")
+                .orShould()
+                .callConstructor(Random.class) // the one without a seed
                 .check(PRODUCT);
     }
 
