@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli;
 
+import com.stagecast.relay.cli.cluster.InitCommand;
 import com.stagecast.relay.cli.admin.ClusterCommand;
 import com.stagecast.relay.cli.admin.EventsCommand;
 import com.stagecast.relay.cli.admin.FloorCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             EventsCommand.class,
             WebhookCommand.class,
             ClusterCommand.class,
+            InitCommand.class,
             NodeCommand.class,
             KeysCommand.class,
             SpeakCommand.class,
@@ -66,7 +68,10 @@ public final class Main {
     }
 
     public static CommandLine commandLine() {
-        return new CommandLine(new Main())
+        CommandLine stagecast = new CommandLine(new Main());
+        stagecast.getCommandSpec().usageMessage().footer(
+                "In a checkout:", "  test     Run the formatter's check, the linters and every test.", "  package  Build a release archive, and print its path.");
+        return stagecast
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Main::onBadArguments)

@@ -168,9 +168,7 @@ public record ClusterDir(Path path) {
                 .sorted(Comparator.comparing(server -> rank.getOrDefault(server.name(), 0)))
                 .limit(MAX_DOORS)
                 .map(server -> InetSocketAddress.createUnresolved(
-                        server.hostNames().stream()
-                                .findFirst()
-                                .orElse(server.advertisedIp().getHostAddress()),
+                        server.host(),
                         server.node().addressOf(Role.VOICE).port()))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.ClusterDir;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -23,6 +24,7 @@ public final class KeysCommand {
             throws IOException {
         ClusterDir dir = cluster.dir();
         dir.issueKeys(renewTls);
+        InstallFiles.write(dir);
         say("Issued keys for " + dir.read().nodes().size() + " nodes, in "
                 + dir.path().resolve("keys") + ".");
     }

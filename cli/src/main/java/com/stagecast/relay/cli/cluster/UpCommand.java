@@ -24,7 +24,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "up", description = "Start a cluster on this machine, or start again the one that was here.")
 public final class UpCommand implements Callable<Integer> {
-    private static final int USUAL_PORT = 7400;
     private static final int MAX_NODES = 100;
     private static final Duration READY_WITHIN = Duration.ofMinutes(2);
     private static final Duration LINK_LIFE = Duration.ofDays(1);
@@ -44,7 +43,7 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--seats", description = "On each voice server of a new cluster (default: ${DEFAULT-VALUE}).")
     private int seats = 1000;
 
-    @Option(names = "--port", description = "A new cluster's first port (default: " + USUAL_PORT + ", if it is free).")
+    @Option(names = "--port", description = "A new cluster's first port (default: " + ClusterFile.DEFAULT_PORT + ", if it is free).")
     private int port;
 
     @Override
@@ -74,7 +73,7 @@ public final class UpCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--port must leave room for " + nodes * NodeConfig.PORTS + " ports");
         }
         if (port == 0) {
-            port = FreePorts.areFree(USUAL_PORT, (int) nodes) ? USUAL_PORT : FreePorts.forNodes((int) nodes);
+            port = FreePorts.areFree(ClusterFile.DEFAULT_PORT, (int) nodes) ? ClusterFile.DEFAULT_PORT : FreePorts.forNodes((int) nodes);
         }
         return new ClusterFile(Layout.compact(cells, voiceServers, seats, port).stream()
                 .map(node -> NodeConfig.of(node).with(new EdgeSettings(List.of(), node.has(Role.VOICE))))

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.server.local.ScratchFolder;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
@@ -41,6 +42,7 @@ final class Testbed implements AutoCloseable {
 
     private final Trial trial;
     private final Network network;
+    private final ScratchFolder folder;
     private final ClusterDir dir;
     private final ClusterFile file;
     private final LocalCluster nodes;
@@ -51,7 +53,8 @@ final class Testbed implements AutoCloseable {
         this.trial = trial;
         this.network = network;
         file = layOut(trial, network);
-        dir = ClusterDir.create(Files.createTempDirectory("stagecast-bench"), file);
+        folder = ScratchFolder.create("stagecast-bench");
+        dir = ClusterDir.create(folder.path(), file);
         nodes = new LocalCluster(dir);
         minter = dir.minter();
         relay = Relay.resolve(dir.relayUrl());
@@ -128,13 +131,7 @@ final class Testbed implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         nodes.close();
-        if (Files.exists(dir.path())) {
-            try (Stream<Path> all = Files.walk(dir.path())) {
-                for (Path each : all.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(each);
-                }
-            }
-        }
+        folder.close();
     }
 
     private String mint(String participant, String room, Claims.Access access) {

@@ -13,6 +13,7 @@ import java.util.List;
 /** The one TOML file that describes a cluster. It holds no secret. */
 public record ClusterFile(List<NodeConfig> nodes) {
     public static final String DEFAULT_REGION = "home";
+    public static final int DEFAULT_PORT = 7400;
     public static final int DEFAULT_SEATS = 8000;
 
     /** Nodes that each bind the address that they advertise. */

@@ -59,6 +59,11 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
         return node.address().toSocketAddress().getAddress();
     }
 
+    /** Its first DNS name, or else its address. */
+    public String host() {
+        return hostNames.isEmpty() ? advertisedIp().getHostAddress() : hostNames.getFirst();
+    }
+
     public Address bindOf(Role role) {
         return Address.of(new InetSocketAddress(bind, node.addressOf(role).port()));
     }

@@ -79,6 +79,15 @@ public final class LocalCluster implements AutoCloseable {
                 .orElseThrow(() -> new IllegalStateException(name + " is not running; see " + log(name)));
     }
 
+    /** A running node's resident memory, with pages that it shares counted in proportion. */
+    public long residentBytes(String name) throws IOException {
+        String pid = Files.readString(pidFile(name)).strip();
+        return Files.readAllLines(Path.of("/proc", pid, "smaps_rollup")).stream()
+                .filter(line -> line.startsWith("Pss:"))
+                .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("[^0-9]", "")))
+                .sum();
+    }
+
     public Path log(String name) {
         return runFolder().resolve(name + ".log");
     }

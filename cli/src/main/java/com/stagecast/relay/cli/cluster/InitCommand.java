@@ -1,0 +1,99 @@
+package com.stagecast.relay.cli.cluster;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.EdgeSettings;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.install.HostPlan;
+import com.stagecast.relay.server.install.InstallFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "init", description = "Write the cluster file, secrets and systemd units for a list of hosts.")
+public final class InitCommand implements Callable<Integer> {
+    /** As many nodes as one host can be given. */
+    private static final int MAX_PORTS = 5 * NodeConfig.PORTS;
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    private final DirOption cluster = new DirOption();
+
+    @Option(names = "--cells", description = "Default: ${DEFAULT-VALUE}.")
+    private int cells = 1;
+
+    @Option(names = "--seats", description = "On each voice server (default: ${DEFAULT-VALUE}).")
+    private int seats = ClusterFile.DEFAULT_SEATS;
+
+    @Option(names = "--port", description = "The first port on each host (default: ${DEFAULT-VALUE}).")
+    private int port = ClusterFile.DEFAULT_PORT;
+
+    @Option(names = "--behind-nat", description = "The hosts do not have their addresses themselves: bind all that they have.")
+    private boolean behindNat;
+
+    @Parameters(arity = "1..*", paramLabel = "HOST", description = "An IP address or a DNS name that clients can reach.")
+    private List<String> hosts = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterDir dir = cluster.dir();
+        if (dir.exists()) {
+            throw new IllegalArgumentException(dir.clusterFile() + " exists. Edit it and run 'stagecast keys issue', or name a new --dir.");
+        }
+        if (port < 1 || port > 0x10000 - MAX_PORTS) {
+            throw new IllegalArgumentException("--port must be from 1 to " + (0x10000 - MAX_PORTS));
+        }
+        List<InetAddress> ips = hosts.stream().map(InitCommand::resolve).toList();
+        ClusterFile file = new ClusterFile(HostPlan.deal(ips, cells, seats, port).stream().map(node -> configure(node, ips)).toList());
+        InstallFiles.write(ClusterDir.create(dir.path(), file));
+        printNextSteps(dir, file);
+        return 0;
+    }
+
+    private NodeConfig configure(Node node, List<InetAddress> ips) {
+        InetAddress ip = NodeConfig.of(node).advertisedIp();
+        String host = hosts.get(ips.indexOf(ip));
+        InetAddress bind = behindNat ? InetAddress.ofLiteral(node.address().isIpv4() ? "0.0.0.0" : "::") : ip;
+        boolean isName = !host.contains(":") && !host.equals(ip.getHostAddress());
+        return new NodeConfig(node, bind, isName ? List.of(host) : List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
+    }
+
+    private static InetAddress resolve(String host) {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("'" + host + "' is neither an IP address nor a name that resolves", e);
+        }
+    }
+
+    private void printNextSteps(ClusterDir dir, ClusterFile file) throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        InstallFiles.nodesByHost(file)
+                .forEach((host, nodes) -> out.printf("%-20s %s%n", host, String.join(", ", nodes.stream().map(NodeConfig::name).toList())));
+        out.printf("""
+
+                Wrote %1$s. Keep %1$s/secrets safe, and off the hosts.
+                Unpack a release ('stagecast package') as /opt/stagecast on each HOST, and then:
+
+                  rsync -a --files-from=%1$s/install/HOST/files %1$s root@HOST:/var/lib/stagecast
+                  ssh root@HOST sh /var/lib/stagecast/install/install.sh HOST
+
+                Clients connect to %2$s
+                """, dir.path(), dir.relayUrl());
+        out.flush();
+    }
+}

@@ -1,0 +1,65 @@
+package com.stagecast.relay.server.install;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.Layout;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Deals a cluster's roles over a list of hosts: one process for each role, and no two that back each other together. */
+public final class HostPlan {
+    private static final int MIN_HOSTS_PER_CELL = 2;
+
+    private HostPlan() {}
+
+    /**
+     * The first five hosts, or else three, run only the registry and the brokers if that leaves the cells enough.
+     * Otherwise those roles share the first hosts, which are in different cells as far as possible.
+     */
+    public static List<Node> deal(List<InetAddress> hosts, int cells, int seats, int firstPort) {
+        if (cells < 1 || hosts.size() < (long) MIN_HOSTS_PER_CELL * cells) {
+            throw new IllegalArgumentException("there must be at least one cell, and two hosts for each, so that its"
+                    + " lanes share none; this is " + hosts.size() + " hosts for " + cells + " cells");
+        }
+        if (hosts.stream().distinct().count() < hosts.size()) {
+            throw new IllegalArgumentException("two of the hosts have the same address");
+        }
+        int apart = hosts.size() >= 5 + 4 * cells ? 5 : hosts.size() >= 3 + 3 * cells ? 3 : 0;
+        Layout layout = new Layout(firstPort, seats);
+        List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());
+        for (int cell = 0; cell < cells; cell++) {
+            List<InetAddress> own = IntStream.iterate(cell, i -> i < cellHosts.size(), i -> i + cells).mapToObj(cellHosts::get).toList();
+            addCell(layout, "cell-" + (cell + 1), own);
+        }
+        addCore(layout, hosts.subList(0, Math.min(hosts.size(), Math.max(3, apart))));
+        return layout.nodes();
+    }
+
+    private static void addCore(Layout layout, List<InetAddress> hosts) {
+        for (int i = 0; i < hosts.size(); i++) {
+            if (i == 0 || hosts.size() >= 3) {
+                layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
+            }
+            if (i < 4) {
+                layout.add("broker-" + (i + 1), hosts.get(i), "", Layout.lane(i), i >= 2, List.of(Role.BROKER));
+            }
+        }
+    }
+
+    /** A group of two would stop with either member, so a cell of two hosts has a directory of one. */
+    private static void addCell(Layout layout, String cell, List<InetAddress> hosts) {
+        int directories = hosts.size() >= 3 ? 3 : 1;
+        for (int i = 0; i < hosts.size(); i++) {
+            InetAddress host = hosts.get(i);
+            layout.add(cell + "-voice-" + (i + 1), host, cell, Lane.A, false, List.of(Role.VOICE));
+            if (i < 2) {
+                layout.add(cell + "-bridge-" + (i + 1), host, cell, Layout.lane(i), false, List.of(Role.BRIDGE));
+            }
+            if (hosts.size() - i <= directories) {
+                layout.add(cell + "-directory-" + (hosts.size() - i), host, cell, Lane.A, false, List.of(Role.DIRECTORY));
+            }
+        }
+    }
+}

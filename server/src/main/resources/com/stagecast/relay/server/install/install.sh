@@ -1,0 +1,21 @@
+#!/bin/sh
+# Run as root on a host that has its files in /var/lib/stagecast and a release in /opt/stagecast.
+set -eu
+host=${1:?usage: install.sh HOST}
+home=/var/lib/stagecast
+
+id stagecast >/dev/null 2>&1 || useradd --system --home-dir "$home" --shell /usr/sbin/nologin stagecast
+# Nodes may read their keys and write their data, but not change what root runs from here.
+chown root:root "$home"
+chown -R root:root "$home/install"
+mkdir -p "$home/data"
+chown -R stagecast: "$home/keys" "$home/data"
+chmod 700 "$home/data"
+
+printf 'net.core.rmem_max = 4194304\nnet.core.wmem_max = 4194304\n' >/etc/sysctl.d/60-stagecast.conf
+sysctl -q -p /etc/sysctl.d/60-stagecast.conf
+
+cp "$home/install/stagecast@.service" "$home/install/$host/stagecast.target" /etc/systemd/system/
+systemctl daemon-reload
+systemctl enable stagecast.target
+systemctl start stagecast.target
