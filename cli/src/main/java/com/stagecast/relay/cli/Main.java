@@ -1,6 +1,5 @@
 package com.stagecast.relay.cli;
 
-import com.stagecast.relay.cli.cluster.InitCommand;
 import com.stagecast.relay.cli.admin.ClusterCommand;
 import com.stagecast.relay.cli.admin.EventsCommand;
 import com.stagecast.relay.cli.admin.FloorCommand;
@@ -10,6 +9,7 @@ import com.stagecast.relay.cli.audio.ListenCommand;
 import com.stagecast.relay.cli.audio.SpeakCommand;
 import com.stagecast.relay.cli.bench.BenchCommand;
 import com.stagecast.relay.cli.cluster.DownCommand;
+import com.stagecast.relay.cli.cluster.InitCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
@@ -69,8 +69,13 @@ public final class Main {
 
     public static CommandLine commandLine() {
         CommandLine stagecast = new CommandLine(new Main());
-        stagecast.getCommandSpec().usageMessage().footer(
-                "In a checkout:", "  test     Run the formatter's check, the linters and every test.", "  package  Build a release archive, and print its path.");
+        stagecast
+                .getCommandSpec()
+                .usageMessage()
+                .footer(
+                        "In a checkout:",
+                        "  test     Run the formatter's check, the linters and every test.",
+                        "  package  Build a release archive, and print its path.");
         return stagecast
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

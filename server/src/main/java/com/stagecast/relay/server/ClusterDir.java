@@ -168,8 +168,7 @@ public record ClusterDir(Path path) {
                 .sorted(Comparator.comparing(server -> rank.getOrDefault(server.name(), 0)))
                 .limit(MAX_DOORS)
                 .map(server -> InetSocketAddress.createUnresolved(
-                        server.host(),
-                        server.node().addressOf(Role.VOICE).port()))
+                        server.host(), server.node().addressOf(Role.VOICE).port()))
                 .toList();
     }
 }

@@ -86,7 +86,9 @@ final class FanOutCommand implements Callable<Integer> {
                 seconds >= 1 && warmUpS >= 0 && wave >= 0,
                 "--seconds must be at least 1, and --warm-up and --wave at least 0");
         require(bundling.matches("[123]|auto"), "--frames-per-datagram must be 1, 2, 3 or auto");
-        require(sharedSockets || listeners <= MAX_SOCKETS, "over " + MAX_SOCKETS + " listeners need --shared-sockets");
+        require(
+                sharedSockets || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
+                "over " + MAX_SOCKETS + " listeners in all need --shared-sockets");
         Cpus allowed = Cpus.allowed();
         Cpus server = serverCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(serverCpus);
         Cpus load = loadCpus.isEmpty() ? allowed.without(server) : Cpus.parse(loadCpus);

@@ -18,14 +18,19 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "idle", description = "Start the cluster that 'up' would, and measure its start-up, memory and idle CPU.")
+@Command(
+        name = "idle",
+        description = "Start the cluster that 'up' would, and measure its start-up, memory and idle CPU.")
 final class IdleBench implements Callable<Integer> {
     private static final int NODES = 7;
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Option(names = "--seconds", paramLabel = "S", description = "To settle, and again to measure (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "To settle, and again to measure (default: ${DEFAULT-VALUE}).")
     private int seconds = 10;
 
     @Override
@@ -54,7 +59,11 @@ final class IdleBench implements Callable<Integer> {
             out.printf(
                     Locale.ROOT,
                     "nodes=%d ready_s=%.1f start_cpu_s=%.1f resident_mib=%d idle_cores=%.3f%n",
-                    NODES, readyS, startCpuS, memoryBytes >> 20, (cpuS(nodes, file.names()) - settledCpuS) / seconds);
+                    NODES,
+                    readyS,
+                    startCpuS,
+                    memoryBytes >> 20,
+                    (cpuS(nodes, file.names()) - settledCpuS) / seconds);
         }
         return 0;
     }

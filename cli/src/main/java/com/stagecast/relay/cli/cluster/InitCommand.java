@@ -42,23 +42,31 @@ public final class InitCommand implements Callable<Integer> {
     @Option(names = "--port", description = "The first port on each host (default: ${DEFAULT-VALUE}).")
     private int port = ClusterFile.DEFAULT_PORT;
 
-    @Option(names = "--behind-nat", description = "The hosts do not have their addresses themselves: bind all that they have.")
+    @Option(
+            names = "--behind-nat",
+            description = "The hosts do not have their addresses themselves: bind all that they have.")
     private boolean behindNat;
 
-    @Parameters(arity = "1..*", paramLabel = "HOST", description = "An IP address or a DNS name that clients can reach.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "HOST",
+            description = "An IP address or a DNS name that clients can reach.")
     private List<String> hosts = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
         ClusterDir dir = cluster.dir();
         if (dir.exists()) {
-            throw new IllegalArgumentException(dir.clusterFile() + " exists. Edit it and run 'stagecast keys issue', or name a new --dir.");
+            throw new IllegalArgumentException(
+                    dir.clusterFile() + " exists. Edit it and run 'stagecast keys issue', or name a new --dir.");
         }
         if (port < 1 || port > 0x10000 - MAX_PORTS) {
             throw new IllegalArgumentException("--port must be from 1 to " + (0x10000 - MAX_PORTS));
         }
         List<InetAddress> ips = hosts.stream().map(InitCommand::resolve).toList();
-        ClusterFile file = new ClusterFile(HostPlan.deal(ips, cells, seats, port).stream().map(node -> configure(node, ips)).toList());
+        ClusterFile file = new ClusterFile(HostPlan.deal(ips, cells, seats, port).stream()
+                .map(node -> configure(node, ips))
+                .toList());
         InstallFiles.write(ClusterDir.create(dir.path(), file));
         printNextSteps(dir, file);
         return 0;
@@ -69,7 +77,8 @@ public final class InitCommand implements Callable<Integer> {
         String host = hosts.get(ips.indexOf(ip));
         InetAddress bind = behindNat ? InetAddress.ofLiteral(node.address().isIpv4() ? "0.0.0.0" : "::") : ip;
         boolean isName = !host.contains(":") && !host.equals(ip.getHostAddress());
-        return new NodeConfig(node, bind, isName ? List.of(host) : List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
+        return new NodeConfig(
+                node, bind, isName ? List.of(host) : List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
     }
 
     private static InetAddress resolve(String host) {
@@ -83,7 +92,10 @@ public final class InitCommand implements Callable<Integer> {
     private void printNextSteps(ClusterDir dir, ClusterFile file) throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         InstallFiles.nodesByHost(file)
-                .forEach((host, nodes) -> out.printf("%-20s %s%n", host, String.join(", ", nodes.stream().map(NodeConfig::name).toList())));
+                .forEach((host, nodes) -> out.printf(
+                        "%-20s %s%n",
+                        host,
+                        String.join(", ", nodes.stream().map(NodeConfig::name).toList())));
         out.printf("""
 
                 Wrote %1$s. Keep %1$s/secrets safe, and off the hosts.

@@ -1,7 +1,7 @@
 package com.stagecast.relay.cli.cluster;
 
-import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.install.InstallFiles;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -43,7 +43,9 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--seats", description = "On each voice server of a new cluster (default: ${DEFAULT-VALUE}).")
     private int seats = 1000;
 
-    @Option(names = "--port", description = "A new cluster's first port (default: " + ClusterFile.DEFAULT_PORT + ", if it is free).")
+    @Option(
+            names = "--port",
+            description = "A new cluster's first port (default: " + ClusterFile.DEFAULT_PORT + ", if it is free).")
     private int port;
 
     @Override
@@ -73,7 +75,9 @@ public final class UpCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--port must leave room for " + nodes * NodeConfig.PORTS + " ports");
         }
         if (port == 0) {
-            port = FreePorts.areFree(ClusterFile.DEFAULT_PORT, (int) nodes) ? ClusterFile.DEFAULT_PORT : FreePorts.forNodes((int) nodes);
+            port = FreePorts.areFree(ClusterFile.DEFAULT_PORT, (int) nodes)
+                    ? ClusterFile.DEFAULT_PORT
+                    : FreePorts.forNodes((int) nodes);
         }
         return new ClusterFile(Layout.compact(cells, voiceServers, seats, port).stream()
                 .map(node -> NodeConfig.of(node).with(new EdgeSettings(List.of(), node.has(Role.VOICE))))
@@ -81,11 +85,18 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private void startMissingNodes(ClusterDir dir) throws IOException {
+        ClusterFile file = dir.read();
         LocalCluster nodes = LocalCluster.adopt(dir);
         List<String> running = nodes.running();
-        List<String> missing = dir.read().names().stream()
-                .filter(name -> !running.contains(name))
-                .toList();
+        List<String> missing =
+                file.names().stream().filter(name -> !running.contains(name)).toList();
+        for (String name : missing) {
+            int first = file.node(name).node().address().port();
+            if (!FreePorts.areFree(first, 1)) {
+                throw new IOException(name + " needs ports " + first + " to " + (first + NodeConfig.PORTS - 1)
+                        + ", and another program has one of them. Stop it, or change " + dir.clusterFile());
+            }
+        }
         if (!missing.isEmpty()) {
             spec.commandLine().getErr().println("Starting " + String.join(", ", missing) + "...");
         }

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Real listeners on a few threads, all meant for one server. */
+/** Real listeners on a few threads. */
 final class Crowd implements AutoCloseable {
     /** Joins are paced by the server, since a stampede is not what is being measured. */
     private static final int MAX_JOINING = 100;
@@ -23,24 +23,26 @@ final class Crowd implements AutoCloseable {
     /**
      * What was played of the window's frames.
      *
+     * @param latencyUs of the frames that came from the measured server
+     * @param played from any server
      * @param fewest by any one listener
      * @param lagNs the longest that a thread of listeners fell behind, which is no fault of the server's
      */
-    record Heard(Histogram latencyUs, long fewest, long wrong, long lagNs) {}
+    record Heard(Histogram latencyUs, long played, long fewest, long wrong, long lagNs) {}
 
     private record Section(Swarm swarm, Tally tally, List<Ear> ears) {}
 
     private final List<Section> sections = new ArrayList<>();
     private final Testbed testbed;
     private final String name;
-    private final String server;
-    private final @Nullable Browsers browsers;
 
-    Crowd(Testbed testbed, String name, String server, int threads, boolean socketEach) throws IOException {
+    /** One for each server, since a browser calls the server that it is told to. Empty for the SDK's listeners. */
+    private final List<Browsers> browsers;
+
+    Crowd(Testbed testbed, String name, int threads, boolean socketEach) throws IOException {
         this.testbed = testbed;
         this.name = name;
-        this.server = server;
-        browsers = testbed.client() == Trial.Client.SDK || threads == 0 ? null : testbed.browsersOf(server);
+        browsers = testbed.client() == Trial.Client.SDK || threads == 0 ? List.of() : testbed.browsers();
         for (int i = 0; i < threads; i++) {
             sections.add(
                     new Section(testbed.network().swarm("listeners-" + i, socketEach), new Tally(), new ArrayList<>()));
@@ -48,12 +50,14 @@ final class Crowd implements AutoCloseable {
     }
 
     /** Deals listeners round the rooms, and returns how many hear audio, once all do or no more are starting to. */
-    int join(int listeners, int rooms) {
+    int join(int listeners, int rooms, long joinsPerSecond) {
         int started = 0;
-        long progressNs = System.nanoTime();
+        long startNs = System.nanoTime();
+        long progressNs = startNs;
         int hearing = 0;
         while (hearing < listeners && System.nanoTime() - progressNs < STALLED_AFTER_NS) {
-            for (; started < Math.min(listeners, hearing + MAX_JOINING); started++) {
+            long allowed = (System.nanoTime() - startNs) * joinsPerSecond / Timing.SECOND;
+            for (; started < Math.min(allowed, Math.min(listeners, hearing + MAX_JOINING)); started++) {
                 start(started, started % rooms);
             }
             Testbed.sleepUntil(System.nanoTime() + 10 * Timing.MS);
@@ -77,39 +81,39 @@ final class Crowd implements AutoCloseable {
     Heard heard() {
         Histogram all = new Tally().latencyUs;
         long fewest = Long.MAX_VALUE;
+        long played = 0;
         long wrong = 0;
         long lagNs = 0;
         for (Heard part : each(Crowd::heard)) {
             all.add(part.latencyUs());
             fewest = Math.min(fewest, part.fewest());
+            played += part.played();
             wrong += part.wrong();
             lagNs = Math.max(lagNs, part.lagNs());
         }
-        return new Heard(all, fewest, wrong, lagNs);
+        return new Heard(all, played, fewest, wrong, lagNs);
     }
 
     /** The listeners vanish without a word. */
     @Override
     public void close() {
         sections.forEach(section -> section.swarm().close());
-        if (browsers != null) {
-            browsers.close();
-        }
+        browsers.forEach(Browsers::close);
     }
 
     private void start(int number, int room) {
         Section section = sections.get(number % sections.size());
-        Ear ear = new Ear(section.tally(), room, server);
+        Ear ear = new Ear(section.tally(), room);
         String token = testbed.token(name + "-" + number, room, Claims.Access.LISTENER);
         section.swarm().post(() -> {
             section.ears().add(ear);
-            if (browsers == null) {
+            if (browsers.isEmpty()) {
                 SwarmClient client = section.swarm().open();
                 client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));
             } else if (testbed.client() == Trial.Client.WHEP) {
-                browsers.listenByWhep(token, section.swarm(), ear);
+                browsers.get(number % browsers.size()).listenByWhep(token, section.swarm(), ear);
             } else {
-                browsers.listenByWebSocket(token, section.swarm(), ear);
+                browsers.get(number % browsers.size()).listenByWebSocket(token, section.swarm(), ear);
             }
         });
     }
@@ -117,6 +121,7 @@ final class Crowd implements AutoCloseable {
     private static Heard heard(Section section) {
         return new Heard(
                 section.tally().latencyUs.copy(),
+                section.ears().stream().mapToLong(Ear::played).sum(),
                 section.ears().stream().mapToLong(Ear::played).min().orElse(Long.MAX_VALUE),
                 section.tally().wrong,
                 section.swarm().takeWorstLagNs());

@@ -5,19 +5,17 @@ import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.Seating;
 import java.nio.ByteBuffer;
 
-/** Checks every frame that one listener plays. It counts only those from the server that it is meant to measure. */
+/** Checks every frame that one listener plays. */
 final class Ear implements ListenerEvents {
     private final Tally tally;
     private final int room;
-    private final String server;
-    private boolean onThatServer;
+    private boolean onMeasuredServer;
     private int lastNumber = -1;
     private int played;
 
-    Ear(Tally tally, int room, String server) {
+    Ear(Tally tally, int room) {
         this.tally = tally;
         this.room = room;
-        this.server = server;
     }
 
     int played() {
@@ -26,7 +24,7 @@ final class Ear implements ListenerEvents {
 
     @Override
     public void onSeated(Seating seating) {
-        onThatServer = seating.server().equals(server);
+        onMeasuredServer = seating.server().equals(Testbed.SERVER);
     }
 
     @Override
@@ -47,8 +45,11 @@ final class Ear implements ListenerEvents {
         }
         tally.hearing += lastNumber < 0 ? 1 : 0;
         lastNumber = Payload.number(payload);
-        if (onThatServer && tally.record(Payload.dueNs(payload), System.nanoTime())) {
+        if (tally.isInWindow(Payload.dueNs(payload))) {
             played++;
+            if (onMeasuredServer) {
+                tally.record(System.nanoTime() - Payload.dueNs(payload));
+            }
         }
     }
 }

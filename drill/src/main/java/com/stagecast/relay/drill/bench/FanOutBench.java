@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 final class FanOutBench {
     private static final double HELD_SHARE = 0.999;
     private static final double HELD_P99_MS = 100;
+    private static final int SEATED_PER_SECOND = 500;
 
     /** The server goes on sending to listeners who have vanished for at least this long, and a second more. */
     private static final long SEND_ONLY_NS = Request.LEASE_MS * Timing.MS * 2 / 5;
@@ -26,28 +27,16 @@ final class FanOutBench {
     }
 
     String play() throws IOException {
-        int threads = Math.clamp(trial.listeners() / 1000, 1, trial.loadCpus().count());
+        int threads = Math.clamp(
+                trial.allListeners() / 1000, 1, Math.max(1, trial.loadCpus().count() - 1));
         try (Swarm casters = testbed.network().swarm("casters", false);
-                Crowd crowd = new Crowd(testbed, "seated", Testbed.SERVER, threads, trial.socketEach());
-                Crowd wave = new Crowd(testbed, "wave", Testbed.SERVER, Math.min(1, trial.wave()), false);
-                Crowd others =
-                        new Crowd(testbed, "other", Testbed.OTHER_SERVER, trial.standbys() ? threads : 0, false)) {
+                Crowd crowd = new Crowd(testbed, "seated", threads, trial.socketEach());
+ Crowd wave = new Crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
             for (int room = 0; room < trial.rooms(); room++) {
                 cast(casters, room);
             }
-            System.err.println("Seating " + trial.listeners() + " listeners...");
-            // A browser calls the server that it is told to, and can be given a standby only as it joins.
-            boolean otherFirst = trial.standbys() && trial.client() != Trial.Client.SDK;
-            if (otherFirst) {
-                testbed.startOtherServer();
-            }
-            crowd.join(trial.listeners(), trial.rooms());
-            if (trial.standbys()) {
-                if (!otherFirst) {
-                    testbed.startOtherServer();
-                }
-                others.join(trial.listeners(), trial.rooms());
-            }
+            System.err.println("Seating " + trial.allListeners() + " listeners...");
+            crowd.join(trial.allListeners(), trial.rooms(), SEATED_PER_SECOND);
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             testbed.scrape(Testbed.SERVER);
@@ -55,7 +44,7 @@ final class FanOutBench {
             CompletableFuture<String> waved = CompletableFuture.supplyAsync(() -> joinInAWave(wave));
             String report = measure(crowd);
             report = waved.join() + report;
-            return trial.sendOnly() ? measureSendingAlone(crowd, others) + report : report;
+            return trial.sendOnly() ? measureSendingAlone(crowd) + report : report;
         }
     }
 
@@ -65,7 +54,7 @@ final class FanOutBench {
         }
         long startNs = System.nanoTime() + Timing.SECOND;
         Testbed.sleepUntil(startNs);
-        int joined = wave.join(trial.wave(), trial.rooms());
+        int joined = wave.join(trial.wave(), trial.rooms(), 1_000_000);
         return String.format(Locale.ROOT, "wave_joined=%d wave_s=%.1f%n", joined, (System.nanoTime() - startNs) / 1e9);
     }
 
@@ -91,13 +80,15 @@ final class FanOutBench {
     private String report(Crowd.Heard heard, Reading spent, Scrape before, Scrape after) {
         double frames = (double) trial.seconds() * Caster.FRAMES_PER_SECOND;
         long deliveries = heard.latencyUs().getTotalCount();
-        double delivered = deliveries / (frames * trial.listeners());
+        double delivered = heard.played() / (frames * trial.allListeners());
+        double served = deliveries / frames;
         double p99Ms = heard.latencyUs().getValueAtPercentile(99) / 1e3;
         double coresBusyNs = (double) trial.serverCpus().count() * spent.timeNs() - spent.serverIdleNs();
         return String.format(
                         Locale.ROOT,
-                        "listeners=%d standbys=%.0f rooms=%d seconds=%d transport=%s network=%s%n",
+                        "listeners=%d served=%.0f standbys=%.0f rooms=%d seconds=%d transport=%s network=%s%n",
                         trial.listeners(),
+served,
                         after.sum("standbys") + after.sum("whep_standing_by"),
                         trial.rooms(),
                         trial.seconds(),
@@ -116,7 +107,7 @@ final class FanOutBench {
                         "server_cores=%.2f cores_busy_us_per_delivery=%.2f listener_cpu_us_per_delivery=%.2f listener_lag_ms=%d%n",
                         (double) spent.serverNs() / spent.timeNs(),
                         coresBusyNs / 1e3 / deliveries,
-                        spent.clientsNs() / 1e3 / (deliveries * (trial.standbys() ? 2 : 1)),
+                        spent.clientsNs() / 1e3 / heard.played(),
                         heard.lagNs() / Timing.MS)
                 + String.format(
                         Locale.ROOT,
@@ -126,31 +117,27 @@ final class FanOutBench {
                 + String.format(
                         Locale.ROOT,
                         "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
-                        delivered >= HELD_SHARE && p99Ms < HELD_P99_MS && heard.wrong() == 0,
+                        delivered >= HELD_SHARE
+                                && served >= HELD_SHARE * trial.listeners()
+                                && p99Ms < HELD_P99_MS
+                                && heard.wrong() == 0,
                         p99Ms,
-                        trial.client() != Trial.Client.SDK
-                                ? 1
-                                : rise("deliveries_total", before, after)
-                                        / rise("audio_datagrams_total", before, after),
+trial.client() != Trial.Client.SDK ? 1 :                         deliveries / (perSecond("audio_datagrams_total", before, after) * trial.seconds()),
                         spent.serverNs() / 1e3 / deliveries);
     }
 
     /** Nothing arrives, so nothing can be checked, and this one figure goes by the server's own count. */
-    private String measureSendingAlone(Crowd crowd, Crowd others) throws IOException {
+    private String measureSendingAlone(Crowd crowd) throws IOException {
         crowd.close();
-        others.close();
         testbed.network().dropListenersDatagrams();
         Testbed.sleepUntil(System.nanoTime() + Timing.SECOND); // until AF_XDP has looked the neighbour up again
-        long startNs = System.nanoTime();
         Scrape before = testbed.scrape(Testbed.SERVER);
         long fromNs = System.nanoTime();
         Reading spent = spentBetween(fromNs, fromNs + SEND_ONLY_NS);
-        long endNs = System.nanoTime();
-        double sentPerNs = rise("deliveries_total", before, testbed.scrape(Testbed.SERVER)) / (endNs - startNs);
-        return String.format(
-                Locale.ROOT,
-                "send_only_cpu_us_per_frame=%.3f%n",
-                spent.serverNs() / 1e3 / (sentPerNs * spent.timeNs()));
+        double datagrams = perSecond("audio_datagrams_total", before, testbed.scrape(Testbed.SERVER))
+                * spent.timeNs()
+                / Timing.SECOND;
+        return String.format(Locale.ROOT, "send_only_cpu_us_per_datagram=%.3f%n", spent.serverNs() / 1e3 / datagrams);
     }
 
     private Reading spentBetween(long fromNs, long untilNs) throws IOException {
@@ -160,7 +147,7 @@ final class FanOutBench {
         return Reading.take(testbed, trial.serverCpus()).since(start);
     }
 
-    private static double rise(String metric, Scrape before, Scrape after) {
-        return after.sum(metric) - before.sum(metric);
+    private static double perSecond(String metric, Scrape before, Scrape after) {
+        return 1000 * (after.sum(metric) - before.sum(metric)) / (after.sum("uptime_ms") - before.sum("uptime_ms"));
     }
 }

@@ -5,7 +5,9 @@ import org.HdrHistogram.Histogram;
 
 /** What the listeners of one thread played, of the frames that were due in one window of time. */
 final class Tally {
+    /** Of the frames that came from the measured server. */
     final Histogram latencyUs = new Histogram(60_000_000, 2);
+
     long fromNs = Long.MAX_VALUE;
     long untilNs = Long.MAX_VALUE;
 
@@ -15,12 +17,11 @@ final class Tally {
     /** How many listeners have played anything. */
     int hearing;
 
-    /** Returns whether the frame is in the window. */
-    boolean record(long dueNs, long nowNs) {
-        boolean inWindow = dueNs >= fromNs && dueNs < untilNs;
-        if (inWindow) {
-            latencyUs.recordValue(Math.min(nowNs - dueNs, 60 * Timing.SECOND) / 1000);
-        }
-        return inWindow;
+    boolean isInWindow(long dueNs) {
+        return dueNs >= fromNs && dueNs < untilNs;
+    }
+
+    void record(long latencyNs) {
+        latencyUs.recordValue(Math.min(latencyNs, 60 * Timing.SECOND) / 1000);
     }
 }

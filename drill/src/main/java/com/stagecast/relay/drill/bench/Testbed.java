@@ -1,6 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.server.local.ScratchFolder;
+import java.util.ArrayList;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
@@ -17,22 +17,18 @@ import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.server.local.ScratchFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A real one-cell cluster in a temporary folder, with one voice server on cores of its own. */
 final class Testbed implements AutoCloseable {
     static final String SERVER = "voice";
-    static final String OTHER_SERVER = "other-voice";
     static final String BROKER = "broker-a";
     static final String BRIDGE = "bridge-a";
 
@@ -66,7 +62,7 @@ final class Testbed implements AutoCloseable {
         }
     }
 
-    /** Starts all but the other voice server, and makes the rooms, each with a holder of the floor named "caster". */
+    /** Starts the nodes, and makes the rooms, each with a holder of the floor named "caster". */
     void start() throws IOException {
         Jvm measured = Jvm.LOADED.with(trial.serverOptions().toArray(String[]::new));
         nodes.start(
@@ -75,7 +71,7 @@ final class Testbed implements AutoCloseable {
                         .under(trial.serverCpus().pin())
                         .owned());
         for (String name : file.names()) {
-            if (!name.equals(SERVER) && !name.equals(OTHER_SERVER)) {
+            if (!name.equals(SERVER)) {
                 nodes.start(name, Jvm.LOADED.owned());
             }
         }
@@ -92,11 +88,6 @@ final class Testbed implements AutoCloseable {
         }
     }
 
-    void startOtherServer() throws IOException {
-        nodes.start(OTHER_SERVER, Jvm.LOADED.owned());
-        nodes.awaitReady(READY_WITHIN);
-    }
-
     Network network() {
         return network;
     }
@@ -105,11 +96,12 @@ final class Testbed implements AutoCloseable {
         return trial.client();
     }
 
-    Browsers browsersOf(String server) throws IOException {
-        return new Browsers(
-                file.node(server).url(NodeConfig.Service.EDGE),
-                dir.authorityFile(),
-                trial.loadCpus().count());
+    List<Browsers> browsers() throws IOException {
+        List<Browsers> each = new ArrayList<>();
+        for (NodeConfig server : file.nodes(Role.VOICE)) {
+            each.add(new Browsers(server.url(NodeConfig.Service.EDGE), dir.authorityFile(), trial.loadCpus().count()));
+        }
+        return each;
     }
 
     Relay relay() {
@@ -160,7 +152,7 @@ final class Testbed implements AutoCloseable {
                 .add(BRIDGE, ip, CELL, Lane.A, false, List.of(Role.BRIDGE))
                 .add("bridge-b", ip, CELL, Lane.B, false, List.of(Role.BRIDGE));
         if (trial.standbys()) {
-            layout.add(OTHER_SERVER, ip, CELL, Lane.A, false, List.of(Role.VOICE));
+            layout.add("other-voice", ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
         // The other server only supplies standbys, and bundles so as to leave the load's cores to the listeners.
         VoiceTuning cheapest = new VoiceTuning(3, VoiceTuning.AUTO, "");

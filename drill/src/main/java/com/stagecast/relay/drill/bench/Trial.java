@@ -59,6 +59,10 @@ public record Trial(
         WEBSOCKET
     }
 
+    int allListeners() {
+        return standbys ? 2 * listeners : listeners;
+    }
+
     VoiceTuning tuning() {
         return new VoiceTuning(framesPerDatagram, VoiceTuning.AUTO, xdp ? Network.SERVER_INTERFACE : "");
     }

@@ -16,23 +16,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs many thousands of simulated clients on one thread, each at a UDP address of its own. Everything but {@link
  * #post}, {@link #ask}, {@link #close} and the measurements is for that thread.
+ *
+ * <p>It looks at its sockets every millisecond instead of waiting on them. Datagrams then come in batches, and a sender
+ * on the same host never pays to wake it.
  */
 public final class Swarm extends Loop {
     private static final Address FIRST_LOOPBACK_IP = Address.ipv4(0x7f010001, 0);
     private static final int SHARED_IPS = 0xfe0000;
     private static final int SHARED_BUFFER_BYTES = 64 << 20;
     private static final int MAX_BATCHES_PER_SOCKET = 16;
-
-    /**
-     * After a turn that received something, the thread naps instead of waiting on its sockets. Datagrams then come in
-     * batches, and a sender on the same host does not pay to wake it for each.
-     */
-    private static final long NAP_NS = 250_000;
 
     /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
     record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
@@ -61,7 +57,7 @@ public final class Swarm extends Loop {
     private long drainedNs = nowNs();
 
     private Swarm(String name, Epoll epoll, Address local, boolean shared) throws IOException {
-        super(name, epoll.fd());
+        super(name);
         this.epoll = epoll;
         this.local = local.withPort(0);
         this.shared = shared;
@@ -159,7 +155,6 @@ public final class Swarm extends Loop {
     @Override
     protected long turn() {
         long startNs = nowNs();
-        long receivedBefore = received.value();
         boolean drained = shared ? receive(first) : receiveFromAll();
         runPosted();
         // Silence must not be judged while its end may be waiting in the socket.
@@ -172,10 +167,7 @@ public final class Swarm extends Loop {
         if (!drained) {
             return endNs;
         }
-        if (received.value() > receivedBefore) {
-            LockSupport.parkNanos(NAP_NS);
-        }
-        drainedNs = endNs;
+        drainedNs = startNs;
         return timers.nextDueNs();
     }
 
@@ -222,7 +214,9 @@ public final class Swarm extends Loop {
 
     private Port openPort() throws IOException {
         Port port = new Port(Socket.udp(shared ? Address.ipv4(0, 0) : local), new Int2ObjectOpenHashMap<>(1));
-        epoll.add(port.socket());
+        if (!shared) {
+            epoll.add(port.socket());
+        }
         portsByFd.put(port.socket().fd(), port);
         return port;
     }

@@ -42,13 +42,8 @@ final class TimerWheel {
         }
     }
 
-    /** When to expire next, which is at most a few milliseconds ahead so that an idle swarm notices its own pauses. */
     long nextDueNs() {
-        long ms = expiredMs + 1;
-        while (ms < expiredMs + 5 && slot(ms).isEmpty()) {
-            ms++;
-        }
-        return ms * Timing.MS;
+        return (expiredMs + 1) * Timing.MS;
     }
 
     private List<SwarmClient> slot(long ms) {

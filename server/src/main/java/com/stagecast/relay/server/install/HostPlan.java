@@ -30,7 +30,9 @@ public final class HostPlan {
         Layout layout = new Layout(firstPort, seats);
         List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());
         for (int cell = 0; cell < cells; cell++) {
-            List<InetAddress> own = IntStream.iterate(cell, i -> i < cellHosts.size(), i -> i + cells).mapToObj(cellHosts::get).toList();
+            List<InetAddress> own = IntStream.iterate(cell, i -> i < cellHosts.size(), i -> i + cells)
+                    .mapToObj(cellHosts::get)
+                    .toList();
             addCell(layout, "cell-" + (cell + 1), own);
         }
         addCore(layout, hosts.subList(0, Math.min(hosts.size(), Math.max(3, apart))));
@@ -58,7 +60,8 @@ public final class HostPlan {
                 layout.add(cell + "-bridge-" + (i + 1), host, cell, Layout.lane(i), false, List.of(Role.BRIDGE));
             }
             if (hosts.size() - i <= directories) {
-                layout.add(cell + "-directory-" + (hosts.size() - i), host, cell, Lane.A, false, List.of(Role.DIRECTORY));
+                layout.add(
+                        cell + "-directory-" + (hosts.size() - i), host, cell, Lane.A, false, List.of(Role.DIRECTORY));
             }
         }
     }

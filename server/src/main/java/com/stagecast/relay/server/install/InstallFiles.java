@@ -1,10 +1,10 @@
 package com.stagecast.relay.server.install;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.SafeFiles;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +32,8 @@ public final class InstallFiles {
         Map<String, List<NodeConfig>> hosts = new LinkedHashMap<>();
         file.nodes().stream()
                 .collect(Collectors.groupingBy(NodeConfig::advertisedIp, LinkedHashMap::new, Collectors.toList()))
-                .forEach((_, nodes) -> hosts.computeIfAbsent(nodes.getFirst().host(), _ -> new ArrayList<>()).addAll(nodes));
+                .forEach((_, nodes) -> hosts.computeIfAbsent(nodes.getFirst().host(), _ -> new ArrayList<>())
+                        .addAll(nodes));
         return hosts;
     }
 
@@ -51,7 +52,9 @@ public final class InstallFiles {
         }
         List<?> targets = file.nodes().stream()
                 .map(node -> Map.of(
-                        "targets", List.of(node.addressOf(NodeConfig.Service.METRICS).toString()),
+                        "targets",
+                                List.of(node.addressOf(NodeConfig.Service.METRICS)
+                                        .toString()),
                         "labels", Map.of("instance", node.name())))
                 .toList();
         SafeFiles.writePublic(
@@ -61,14 +64,21 @@ public final class InstallFiles {
 
     private static String target(List<NodeConfig> nodes) {
         return "[Unit]\nDescription=The Stagecast nodes of this host\n"
-                + nodes.stream().map(node -> "Wants=stagecast@" + node.name() + ".service\n").collect(Collectors.joining())
+                + nodes.stream()
+                        .map(node -> "Wants=stagecast@" + node.name() + ".service\n")
+                        .collect(Collectors.joining())
                 + "\n[Install]\nWantedBy=multi-user.target\n";
     }
 
     /** For {@code rsync --files-from}: the public files, and the keys of this host's nodes and no others. */
     private static String files(ClusterDir dir, List<NodeConfig> nodes, Path target) {
         List<Path> files = new ArrayList<>(List.of(
-                dir.clusterFile(), dir.jwksFile(), dir.authorityFile(), folder(dir).resolve(SERVICE), folder(dir).resolve(SCRIPT), target));
+                dir.clusterFile(),
+                dir.jwksFile(),
+                dir.authorityFile(),
+                folder(dir).resolve(SERVICE),
+                folder(dir).resolve(SCRIPT),
+                target));
         for (NodeConfig node : nodes) {
             var keys = dir.keys(node.name());
             files.addAll(List.of(keys.identityFile(), keys.certificateFile(), keys.tlsKeyFile()));
