@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Real listeners on a few threads. */
 final class Crowd implements AutoCloseable {
@@ -107,6 +106,7 @@ final class Crowd implements AutoCloseable {
         String token = testbed.token(name + "-" + number, room, Claims.Access.LISTENER);
         section.swarm().post(() -> {
             section.ears().add(ear);
+            ear.onCalling(browsers.isEmpty() || number % browsers.size() == 0);
             if (browsers.isEmpty()) {
                 SwarmClient client = section.swarm().open();
                 client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));

@@ -32,9 +32,12 @@ final class Ear implements ListenerEvents {
         check(ByteBuffer.wrap(frame.payload()));
     }
 
-    /** For a browser, which is seated on the server that it called. */
+    /** A browser is seated on the server that it calls, whereas the SDK says where it was seated. */
+    void onCalling(boolean measuredServer) {
+        onMeasuredServer = measuredServer;
+    }
+
     void onPayload(byte[] payload) {
-        onThatServer = true;
         check(ByteBuffer.wrap(payload));
     }
 

@@ -31,7 +31,7 @@ final class FanOutBench {
                 trial.allListeners() / 1000, 1, Math.max(1, trial.loadCpus().count() - 1));
         try (Swarm casters = testbed.network().swarm("casters", false);
                 Crowd crowd = new Crowd(testbed, "seated", threads, trial.socketEach());
- Crowd wave = new Crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
+                Crowd wave = new Crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
             for (int room = 0; room < trial.rooms(); room++) {
                 cast(casters, room);
             }
@@ -88,7 +88,7 @@ final class FanOutBench {
                         Locale.ROOT,
                         "listeners=%d served=%.0f standbys=%.0f rooms=%d seconds=%d transport=%s network=%s%n",
                         trial.listeners(),
-served,
+                        served,
                         after.sum("standbys") + after.sum("whep_standing_by"),
                         trial.rooms(),
                         trial.seconds(),
@@ -122,7 +122,9 @@ served,
                                 && p99Ms < HELD_P99_MS
                                 && heard.wrong() == 0,
                         p99Ms,
-trial.client() != Trial.Client.SDK ? 1 :                         deliveries / (perSecond("audio_datagrams_total", before, after) * trial.seconds()),
+                        trial.client() != Trial.Client.SDK
+                                ? 1
+                                : deliveries / (perSecond("audio_datagrams_total", before, after) * trial.seconds()),
                         spent.serverNs() / 1e3 / deliveries);
     }
 

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.bench;
 
-import java.util.ArrayList;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -99,7 +99,10 @@ final class Testbed implements AutoCloseable {
     List<Browsers> browsers() throws IOException {
         List<Browsers> each = new ArrayList<>();
         for (NodeConfig server : file.nodes(Role.VOICE)) {
-            each.add(new Browsers(server.url(NodeConfig.Service.EDGE), dir.authorityFile(), trial.loadCpus().count()));
+            each.add(new Browsers(
+                    server.url(NodeConfig.Service.EDGE),
+                    dir.authorityFile(),
+                    trial.loadCpus().count()));
         }
         return each;
     }

@@ -6,36 +6,77 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
+import java.util.Base64;
 
 /** A server's certificate chain and PKCS#8 key, as PEM files that may be replaced while it runs. */
 public final class TlsFiles {
+    private record Loaded(SslContext context, Instant expiry) {}
+
     private final Path chain;
     private final Path key;
-    private volatile SslContext context;
+    private volatile Loaded loaded;
 
     public TlsFiles(Path chain, Path key) throws IOException {
         this.chain = chain;
         this.key = key;
-        context = read(chain, key);
+        loaded = read(chain, key);
     }
 
     /** New connections get what the files hold now. If that is unusable, this throws and nothing changes. */
     public void reload() throws IOException {
-        context = read(chain, key);
+        loaded = read(chain, key);
+    }
+
+    public Instant expiry() {
+        return loaded.expiry();
     }
 
     SslContext context() {
-        return context;
+        return loaded.context();
     }
 
-    private static SslContext read(Path chain, Path key) throws IOException {
+    private static Loaded read(Path chain, Path key) throws IOException {
         try {
-            return SslContextBuilder.forServer(
-                            new ByteArrayInputStream(Files.readAllBytes(chain)),
-                            new ByteArrayInputStream(Files.readAllBytes(key)))
-                    .build();
-        } catch (IllegalArgumentException e) {
-            throw new IOException(chain + " and " + key + " are not a PEM certificate and its key", e);
+            X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(Files.readAllBytes(chain)))
+                    .toArray(X509Certificate[]::new);
+            if (certificates.length == 0) {
+                throw new IOException(chain + " holds no certificate");
+            }
+            byte[] pkcs8 = Base64.getMimeDecoder().decode(Files.readString(key).replaceAll("-----[A-Z ]+-----", ""));
+            PrivateKey privateKey = KeyFactory.getInstance(
+                            certificates[0].getPublicKey().getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(pkcs8));
+            if (!belongTogether(certificates[0], privateKey)) {
+                throw new IOException(key + " is not the key of the first certificate in " + chain);
+            }
+            return new Loaded(
+                    SslContextBuilder.forServer(privateKey, certificates).build(),
+                    certificates[0].getNotAfter().toInstant());
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException(chain + " and " + key + " are not a PEM certificate and its PKCS#8 key", e);
         }
+    }
+
+    /** Two files are never replaced at the same instant, and nothing else would notice until each handshake failed. */
+    private static boolean belongTogether(X509Certificate certificate, PrivateKey key) throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(
+                switch (key.getAlgorithm()) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> key.getAlgorithm();
+                });
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        return signature.verify(signed);
     }
 }

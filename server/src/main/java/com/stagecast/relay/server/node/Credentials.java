@@ -66,6 +66,9 @@ final class Credentials implements Tokens, AutoCloseable {
                 LOG.info("reloaded the token keys and the TLS certificate");
             }
             counters.get("credentials_unusable").set(0);
+            if (tls != null) {
+                counters.get("certificate_expiry_seconds").set(tls.expiry().getEpochSecond());
+            }
         } catch (IOException | IllegalArgumentException e) {
             if (counters.get("credentials_unusable").value() == 0) {
                 LOG.warn("keeping the credentials that are in use: {}", e.toString());

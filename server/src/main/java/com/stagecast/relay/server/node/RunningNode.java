@@ -114,21 +114,17 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
-                case VOICE ->
-                    serveEdges(
-                            loop,
-                            run(
-                                    role,
-                                    loop,
-                                    context -> new VoiceServer(
-                                            context,
-                                            new VoiceOptions(config.tuning().framesPerDatagram()))));
+                case VOICE -> serveEdges(loop, run(role, loop, this::voiceServer));
             }
             health.watch(label(role), loop);
             Counter catalogVersion = loop.counters().get("catalog_version");
             health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
         }
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    private VoiceServer voiceServer(NodeContext context) {
+        return new VoiceServer(context, new VoiceOptions(config.tuning().framesPerDatagram()));
     }
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {

@@ -1,0 +1,88 @@
+# Prometheus alert rules, for a scrape every 5 s or so. docs/operations.md says what to do about each.
+groups:
+  - name: stagecast
+    rules:
+      - alert: NodeDown
+        expr: up{job="stagecast"} == 0
+        for: 10s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: NodeNotReady
+        expr: stagecast_ready == 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is not ready; its /readyz says why"}
+      - alert: NodeRestarting
+        expr: resets(stagecast_uptime_ms[10m]) >= 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} keeps restarting"}
+      - alert: OneLaneSilent
+        expr: |
+          (min by (cell, node) (rate(stagecast_frames_received_total{role="voice"}[15s])) == 0)
+          and (max by (cell, node) (rate(stagecast_frames_received_total{role="voice"}[15s])) > 1)
+        for: 5s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} gets audio on one lane only, so the next failure will be heard"}
+      - alert: AudioLost
+        expr: sum by (cell) (rate(stagecast_holes_in_both_lanes_total[30s])) / count by (cell) (stagecast_holes_in_both_lanes_total) > 0.5
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cell }} misses frames on both lanes"}
+      - alert: LaneArrivesExpired
+        expr: sum by (cell, reason) (rate(stagecast_dropped_total{reason=~"too_old_on_lane_.*"}[30s])) > 1
+        for: 10s
+        labels: {severity: page}
+        annotations: {summary: "Frames reach {{ $labels.cell }} over 400 ms old ({{ $labels.reason }})"}
+      - alert: BrokerSlotVacant
+        expr: max(stagecast_slots_vacant) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "A broker slot has no holder and no spare"}
+      - alert: RegistryWithoutLeader
+        expr: absent(stagecast_registry_leader == 1)
+        for: 10s
+        labels: {severity: page}
+        annotations: {summary: "Rooms and the floor cannot change; audio goes on"}
+      - alert: DirectoryUnavailable
+        expr: max by (cell) (stagecast_directory_available) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cell }} takes no new listeners; those seated hear on"}
+      - alert: HandOffStuck
+        expr: max(min_over_time(stagecast_barriers_pending[20s])) > 0
+        for: 20s
+        labels: {severity: ticket}
+        annotations: {summary: "A fence has been waiting for cells or brokers to acknowledge it"}
+      - alert: JoinsRefused
+        expr: sum by (cell) (rate(stagecast_dropped_total{role="voice",reason="busy"}[1m])) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cell }} is turning listeners away"}
+      - alert: LoopSaturated
+        expr: avg_over_time(stagecast_loop_load_percent[1m]) > 85
+        labels: {severity: page}
+        annotations: {summary: "The {{ $labels.role }} of {{ $labels.node }} has no time to spare"}
+      - alert: LoopStalled
+        expr: stagecast_loop_worst_stall_us > 200000 and on (node) stagecast_uptime_ms > 150000
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.role }} of {{ $labels.node }} stood still for over 200 ms"}
+      - alert: KernelDrops
+        expr: increase(stagecast_dropped_total{reason="kernel_receive_buffer"}[1m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The socket of the {{ $labels.role }} of {{ $labels.node }} overflowed"}
+      - alert: DiskFaults
+        expr: increase(stagecast_log_faults_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} cannot write its records"}
+      - alert: CredentialsUnusable
+        expr: stagecast_credentials_unusable == 1
+        for: 10s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} cannot use its new key or certificate files, and keeps the old"}
+      - alert: CertificateExpiring
+        expr: stagecast_certificate_expiry_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The TLS certificate of {{ $labels.node }} has under three weeks left"}
+      - alert: Bug
+        expr: increase(stagecast_loop_errors_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.role }} of {{ $labels.node }} threw an exception; see its log"}

@@ -1,0 +1,100 @@
+package com.stagecast.relay.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.stagecast.relay.protocol.wire.Role;
+import java.net.InetAddress;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+    private static final String FILE = """
+            [[node]]
+            name = "one"
+            roles = ["voice", "bridge", "broker", "registry"]
+            address = "203.0.113.7:7400"
+            bind = "0.0.0.0"
+            host_names = ["relay.example.com"]
+            cell = "west"
+            lane = "a"
+            seats = 500
+            frames_per_datagram = 2
+
+            [[node]]
+            name = "two"
+            roles = ["bridge", "broker", "directory"]
+            address = "[2001:db8::7]:7400"
+            cell = "west"
+            lane = "b"
+            """;
+
+    @Test
+    void advertisesTheAddressAsGivenApartFromTheOneThatItBinds() {
+        ClusterFile file = ClusterFile.parse(FILE);
+
+        assertThat(file.node("one").node().addressOf(Role.BROKER)).hasToString("203.0.113.7:7402");
+        assertThat(file.node("one").bindOf(Role.BROKER)).hasToString("0.0.0.0:7402");
+        assertThat(file.node("one").url(NodeConfig.Service.API)).isEqualTo("https://relay.example.com:7402");
+        assertThat(file.node("two").bind()).isEqualTo(InetAddress.ofLiteral("2001:db8::7"));
+    }
+
+    @Test
+    void readsBackWhatItWrites() {
+        ClusterFile file = ClusterFile.parse(FILE);
+
+        assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
+    }
+
+    @Test
+    void readsAFileThatWindowsSaved() {
+        assertThat(ClusterFile.parse("\uFEFF" + FILE.replace("\n", "\r\n"))).isEqualTo(ClusterFile.parse(FILE));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            seats = 500        | seat = 500          | node "one": unknown key 'seat'
+            [[node]]           | [[nodes]]           | unknown key 'nodes'
+            seats = 500        | seats = "500"       | seats must be a whole number
+            seats = 500        | seats = 1.5         | seats must be a whole number
+            seats = 500        | seats = 5 000       | line 9
+            "voice",           | "vocie",            | "vocie", which is not one of
+            203.0.113.7:7400   | 203.0.113.7         | address must be IP:PORT
+            203.0.113.7:7400   | 203.0.113.7:65535   | address must be IP:PORT
+            203.0.113.7:7400   | relay.example:7400  | DNS names go in host_names
+            203.0.113.7:7400   | 203.0.113.010:7400  | needs an IP address
+            203.0.113.7:7400   | 0.0.0.0:7400        | bind can
+            [2001:db8::7]:7400 | 203.0.113.7:7407    | overlap
+            name = "two"       | name = "one"        | two nodes are named "one"
+            name = "two"       | name = "../two"     | name must be
+            lane = "b"         | lane = "a"          | lane B has no broker
+            lane = "b"         | seats = 5           | seats is only for
+            , "directory"      | ` `                 | cell "west" has no directory
+            """)
+    void namesTheMistake(String right, String wrong, String message) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterFile.parse(FILE.replace(right, wrong)))
+                .withMessageContaining(message);
+    }
+
+    @Test
+    void aDamagedFileIsRefusedWithACauseOrStillReadsBack() {
+        SplittableRandom random = new SplittableRandom(1);
+        String noise = "[]{}\"'=.,:#\n\\ -+09ae\u00e9";
+        for (int i = 0; i < 3000; i++) {
+            StringBuilder text = new StringBuilder(FILE);
+            int at = random.nextInt(text.length());
+            text.replace(at, at + random.nextInt(4), String.valueOf(noise.charAt(random.nextInt(noise.length()))));
+            ClusterFile file;
+            try {
+                file = ClusterFile.parse(text.toString());
+            } catch (IllegalArgumentException e) {
+                assertThat(e.getMessage()).as(text.toString()).matches("(?s).*(node|line|key|cell|lane|TOML).*");
+                continue;
+            }
+            assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package com.stagecast.relay.server.install;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InstallTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void noHostHoldsTwoNodesThatBackEachOtherUp() {
+        for (int cells = 1; cells <= 6; cells++) {
+            for (int hosts = 2 * cells; hosts < 40; hosts++) {
+                List<Node> nodes =
+                        ClusterFile.parse(plan(hosts, cells).toToml()).seeds();
+                for (Role role : Role.values()) {
+                    assertThat(nodes.stream().filter(node -> node.has(role)).map(Node::machine))
+                            .doesNotHaveDuplicates();
+                }
+                assertThat(nodes.stream()
+                                .filter(node -> node.has(Role.REGISTRY))
+                                .count())
+                        .isOdd();
+            }
+        }
+    }
+
+    @Test
+    void aHostIsSentOnlyItsOwnNodesKeys() throws IOException {
+        ClusterDir dir = ClusterDir.create(folder, plan(9, 2));
+        InstallFiles.write(dir);
+
+        List<String> files = Files.readAllLines(folder.resolve("install/192.0.2.9/files"));
+
+        assertThat(files)
+                .allMatch(file -> Files.exists(folder.resolve(file)))
+                .noneMatch(file -> file.startsWith("secrets"));
+        assertThat(files.stream()
+                        .filter(file -> file.startsWith("keys/"))
+                        .map(file -> Path.of(file).getName(1).toString()))
+                .containsOnly("cell-2-voice-3", "cell-2-directory-1");
+        assertThat(dir.keys("cell-2-voice-3")
+                        .read(dir.read().node("cell-2-voice-3").node())
+                        .coreKey())
+                .isEmpty();
+        assertThat(Files.getPosixFilePermissions(dir.keys("cell-2-voice-3").identityFile()))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.readString(dir.jwksFile())).doesNotContain("\"d\"");
+    }
+
+    @Test
+    void eachClusterHasItsOwnKeyAndNeverGetsASecondByAccident() throws IOException {
+        ClusterDir one = ClusterDir.create(folder.resolve("one"), plan(2, 1));
+        String url = one.relayUrl();
+        assertThat(ClusterDir.create(folder.resolve("two"), plan(2, 1)).relayUrl())
+                .isNotEqualTo(url);
+
+        one.issueKeys(true);
+        assertThat(one.relayUrl()).isEqualTo(url);
+
+        Files.move(one.secrets().folder(), folder.resolve("vault"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> one.issueKeys(false))
+                .withMessageContaining("already has keys");
+    }
+
+    private static ClusterFile plan(int hosts, int cells) {
+        List<InetAddress> ips = IntStream.rangeClosed(1, hosts)
+                .mapToObj(i -> InetAddress.ofLiteral("192.0.2." + i))
+                .toList();
+        return ClusterFile.of(HostPlan.deal(ips, cells, 100, 7400));
+    }
+}
