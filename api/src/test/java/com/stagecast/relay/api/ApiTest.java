@@ -119,6 +119,16 @@ class ApiTest {
     }
 
     @Test
+    void removesANodeOfTheRegistryOnlyIfThreeRemain() {
+        for (String name : List.of("second", "third", "fourth")) {
+            ok(new Write.PutNode(registry.node(name, Role.REGISTRY, "", Lane.A)));
+        }
+
+        ok(new Write.RemoveNode("second"));
+        assertThat(problem(new Write.RemoveNode("third"))).isEqualTo(Problem.CONFLICT);
+    }
+
+    @Test
     void addsDrainsAndRemovesCellsAndNodes() {
         ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
         ok(new Write.PutCell("west", 7));

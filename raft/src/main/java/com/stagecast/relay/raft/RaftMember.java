@@ -118,7 +118,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                             "{} leaves {} and will try again: {}",
                             setup.name(),
                             setup.group().name(),
-                            e.toString());
+                            rootCause(e));
                     setup.counters().get("log_faults_total").increment();
                 }
             } while (!closing.await(RETRY_MS, TimeUnit.MILLISECONDS));
@@ -138,8 +138,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     new Upkeep(setup, engine, state, directory).run(tls);
                 }
                 if (closing.getCount() > 0) {
-                    Throwable fault = engine.fault.join();
-                    throw new IOException(fault.getMessage(), fault);
+                    throw new IOException(engine.fault.join());
                 }
             } finally {
                 running = null;
@@ -185,6 +184,10 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         } catch (IOException e) {
             throw new CompletionException(e);
         }
+    }
+
+    private static String rootCause(Throwable failure) {
+        return failure.getCause() == null ? failure.toString() : rootCause(failure.getCause());
     }
 
     private Thread.Builder thread(String job) {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "records", description = "Look after the replicated records of the registry or of a cell's directory.")
 public final class RecordsCommand {
-    private static final String ROW = "%-20s %-12s %-8s %14s %24s  %s%n";
+    private static final String ROW = "%-20s %-12s %-8s %14s %30s  %s%n";
 
     @Spec
     private CommandSpec spec = CommandSpec.create();

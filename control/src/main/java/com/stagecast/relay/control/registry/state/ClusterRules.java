@@ -17,6 +17,7 @@ import java.util.Set;
 /** What each write does to nodes and cells, and with them to the lanes' voters. */
 final class ClusterRules {
     static final int MAX_NODES = 10_000;
+    private static final int MIN_REGISTRY_NODES = 3;
     static final int MAX_CELLS = 256;
 
     private final Catalog catalog;
@@ -75,7 +76,7 @@ final class ClusterRules {
         List<Node> nodes = catalog.nodes().stream()
                 .filter(node -> node.cell().equals(name))
                 .toList();
-        nodes.forEach(ClusterRules::requireRemovable);
+        nodes.forEach(this::requireRemovable);
         List<Room> assigned = catalog.rooms().values().stream()
                 .filter(room -> room.cells().contains(name))
                 .toList();
@@ -119,9 +120,6 @@ final class ClusterRules {
     }
 
     private void addNode(Node node) {
-        if (node.has(Role.REGISTRY)) {
-            throw conflict("the registry's members are those of the cluster file");
-        }
         if (catalog.nodes().size() >= MAX_NODES) {
             throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_NODES + " nodes already");
         }
@@ -159,9 +157,12 @@ final class ClusterRules {
         return formerVoters.stream().anyMatch(former -> former.lane() == lane);
     }
 
-    private static void requireRemovable(Node node) {
-        if (node.has(Role.REGISTRY)) {
-            throw conflict("node \"" + node.name() + "\" is a member of the registry");
+    /** The catalog only says whom to dial; who votes in the registry is for its log to say. */
+    private void requireRemovable(Node node) {
+        long members =
+                catalog.nodes().stream().filter(each -> each.has(Role.REGISTRY)).count();
+        if (node.has(Role.REGISTRY) && members <= MIN_REGISTRY_NODES) {
+            throw conflict("node \"" + node.name() + "\" is a member of the registry: add its successor first");
         }
     }
 
