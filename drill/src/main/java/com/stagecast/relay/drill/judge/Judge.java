@@ -106,6 +106,7 @@ public final class Judge {
                     "handoff_worst_ms_with_faults", fencing.handoffs.getLast().tookNs() / 1e6);
         }
         tally.servingNsByEvent.values().forEach(ns -> details.merge("new_cell_serving_s", ns / 1e9, Math::max));
+        details.put("frames_in_sound_check", (double) tally.get(Sum.SOUND_CHECK_FRAMES));
         details.put("control_calls_checked", (double) tally.get(Sum.OPERATIONS_CHECKED));
         details.put("assignments_checked", (double) tally.get(Sum.ASSIGNMENTS_CHECKED));
         evidence.cpuNsByNode.forEach((node, cpuNs) -> {

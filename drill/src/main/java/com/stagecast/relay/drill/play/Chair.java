@@ -69,7 +69,7 @@ final class Chair {
         }
         inStudio(Studio::connect);
         control.grant(room.name(), Voice.nameOf(holder), this::onSettled);
-        if (room.closesNs() < stage.scenario.runNs()) {
+        if (stage.ends(room)) {
             // Its listeners are judged up to its end, so the frames on their way to them must get there.
             stage.at(room.closesNs() + Script.SLOT_NS, () -> {
                 ended = true;

@@ -44,7 +44,7 @@ final class Crew {
     /** Counts heads in each period, and at the end hands the director its tally and its worst lag. */
     void start(BiConsumer<Tally, Finding> done) {
         at(0, () -> {
-            shard.takeLagNs(); // nothing before this was measured
+            shard.startMeasuring();
             await(0, done);
         });
     }

@@ -54,7 +54,7 @@ final class Crowd {
     }
 
     private void deal(int number, Venue venue, Consumer<Place> plan) {
-        if (stage.rig.share().plays(number)) {
+        if (stage.share.plays(number)) {
             Crew crew = crews.get(dealt++ % crews.size());
             crew.soon(() -> plan.accept(new Place(crew, number, venue, audit.samples(number) ? audit : null)));
         }

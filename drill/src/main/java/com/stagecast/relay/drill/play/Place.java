@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.drill.scenario.Curve;
 import com.stagecast.relay.drill.scenario.Episode;
 import com.stagecast.relay.drill.scenario.RoomGroup;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,11 @@ final class Place {
 
     private void replace(Visit ending, boolean roomEnds) {
         if (!ending.equals(visit)) {
+            return;
+        }
+        if (crew.stage.isSoundCheck && !ending.hasHeard()) {
+            // A place starts no new join until its last has ended, so a cold cluster sets the pace.
+            crew.at(crew.stage.nowNs() + Timing.SECOND, () -> replace(ending, roomEnds));
             return;
         }
         if (roomEnds) {

@@ -41,7 +41,8 @@ public final class Player {
     private int crewsDone;
 
     private Player(Scenario scenario, Rig rig, Consumer<String> lines) {
-        Stage shared = new Stage(scenario, rig);
+        long leadNs = rig.isRealTime() ? leadNs(scenario) : openingNs(scenario);
+        Stage shared = new Stage(scenario, rig, leadNs, rig.share(), false);
         stage = shared;
         progress = line -> lines.accept("%6.1f s  %s".formatted(shared.nowNs() / 1e9, line));
         crews = rig.shards().stream().map(shard -> new Crew(shared, shard)).toList();
@@ -63,14 +64,23 @@ public final class Player {
         return new Player(scenario, rig, progress).run();
     }
 
-    /** The time on the rig's clock at which the scenario's own starts. Until then the first rooms are being opened. */
+    /** The time on a real rig's clock at which the scenario's own starts: after the sound check and the opening. */
     public static long leadNs(Scenario scenario) {
+        return SoundCheck.lengthNs(scenario) + openingNs(scenario);
+    }
+
+    /** How long the first rooms are given to open. */
+    static long openingNs(Scenario scenario) {
         return ROOM_LEAD_NS
                 + LEAD_NS_PER_ROOM
                         * scenario.rooms().stream().mapToLong(RoomGroup::count).sum();
     }
 
     private HostRecord run() {
+        if (stage.rig.isRealTime() && SoundCheck.lengthNs(stage.scenario) > 0) {
+            progress.accept("sound check, which is not timed");
+            SoundCheck.start(stage);
+        }
         rooms.start();
         crowd.start();
         faults.start();

@@ -29,7 +29,7 @@ final class Rooms implements Audience {
             if (directs(venue)) {
                 Crew crew = crews.get(dealt++ % crews.size());
                 for (RoomPlan room : venue.rooms()) {
-                    long leadNs = room.opensNs() == 0 ? Player.leadNs(stage.scenario) : Player.ROOM_LEAD_NS;
+                    long leadNs = room.opensNs() == 0 ? Player.openingNs(stage.scenario) : Player.ROOM_LEAD_NS;
                     stage.at(room.opensNs() - leadNs, () -> control.inTurn(() -> open(venue, room, crew)));
                 }
             }
@@ -53,7 +53,7 @@ final class Rooms implements Audience {
 
     /** One host cannot speak in thousands of rooms, so all but the largest of a group go with their first listener. */
     private boolean directs(Venue venue) {
-        Share share = stage.rig.share();
+        Share share = stage.share;
         boolean central = venue.rank() == 0 || venue.listeners() == 0;
         return central ? share.directs() : share.plays(venue.firstListener());
     }

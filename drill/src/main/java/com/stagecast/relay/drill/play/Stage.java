@@ -2,8 +2,10 @@ package com.stagecast.relay.drill.play;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.programme.Programme;
+import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Rig;
+import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,13 +23,21 @@ final class Stage {
     /** The director's. */
     final Tally tally = new Tally();
 
+    /** The listeners that are played here. */
+    final Share share;
+
+    final boolean isSoundCheck;
+
     private final long leadNs;
 
-    Stage(Scenario scenario, Rig rig) {
+    /** The scenario's second 0 is {@code leadNs} on the rig's clock. */
+    Stage(Scenario scenario, Rig rig, long leadNs, Share share, boolean isSoundCheck) {
+        this.leadNs = leadNs;
+        this.share = share;
+        this.isSoundCheck = isSoundCheck;
         this.rig = rig;
         this.scenario = scenario;
         programme = new Programme(scenario);
-        leadNs = Player.leadNs(scenario);
         cells = new CopyOnWriteArrayList<>(rig.nodes().stream()
                 .map(Node::cell)
                 .filter(cell -> !cell.isEmpty())
@@ -49,6 +59,11 @@ final class Stage {
 
     boolean isOver() {
         return nowNs() >= scenario.runNs();
+    }
+
+    /** Whether a room is ended at its time. Those that see the show out stay, for the last audits. */
+    boolean ends(RoomPlan room) {
+        return isSoundCheck || room.closesNs() < scenario.runNs();
     }
 
     /** Has the director run a task. Any thread. */

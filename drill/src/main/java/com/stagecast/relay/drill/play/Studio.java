@@ -94,7 +94,7 @@ final class Studio {
             recordHandoff();
             noteOffAir(false, crew.stage.nowNs());
             crew.studios.remove(this);
-            if (room.closesNs() < crew.stage.scenario.runNs()) {
+            if (crew.stage.ends(room)) {
                 voices.forEach(Voice::close);
             }
         }

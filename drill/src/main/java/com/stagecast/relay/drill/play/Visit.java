@@ -88,6 +88,10 @@ final class Visit implements ListenerEvents {
         return seating != null && !reconnecting;
     }
 
+    boolean hasHeard() {
+        return ear.hasHeard();
+    }
+
     void freeze(long forNs) {
         if (phone != null) {
             phone.device.freeze(forNs);

@@ -57,6 +57,7 @@ public final class Tally {
         NEVER_HEARD,
         /** Places in audiences that were played, which shows a host whose record is missing. */
         PLACES,
+        SOUND_CHECK_FRAMES,
         OPERATIONS_CHECKED,
         ASSIGNMENTS_CHECKED
     }

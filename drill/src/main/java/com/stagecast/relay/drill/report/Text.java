@@ -41,6 +41,10 @@ final class Text {
                         Report.show(report.value(Key.DELIVERIES)),
                         Report.show(report.details().getOrDefault("listeners_with_own_datagrams", 0.0)),
                         Report.show(report.details().getOrDefault("listeners_across_a_network_hop", 0.0))));
+        double soundCheck = report.details().getOrDefault("frames_in_sound_check", 0.0);
+        if (soundCheck > 0) {
+            line("A sound check of " + Report.show(soundCheck) + " frames came first, and was not timed.");
+        }
         if (report.verdict() != Verdict.PASSED) {
             explain(report);
         }

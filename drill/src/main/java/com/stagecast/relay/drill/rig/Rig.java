@@ -18,6 +18,11 @@ import java.util.Map;
 public interface Rig extends Timer, AutoCloseable {
     void runUntil(long timeNs);
 
+    /** Whether its clock is a real one, which runs on while code is being compiled. */
+    default boolean isRealTime() {
+        return true;
+    }
+
     /** Which of the scenario's clients this process plays. */
     Share share();
 

@@ -15,4 +15,9 @@ public interface Shard {
 
     /** The latest that this thread has run a timer since the last call: how far it fell behind. This thread only. */
     long takeLagNs();
+
+    /** Forgets how far it has fallen behind so far. This thread only. */
+    default void startMeasuring() {
+        takeLagNs();
+    }
 }

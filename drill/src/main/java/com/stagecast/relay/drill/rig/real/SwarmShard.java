@@ -33,6 +33,7 @@ public final class SwarmShard implements Shard, AutoCloseable {
     private final SwarmClient alarm;
     private int ghostsLeft;
     private volatile boolean used;
+    private volatile long dropsBefore;
 
     /**
      * Takes over a swarm.
@@ -68,10 +69,17 @@ public final class SwarmShard implements Shard, AutoCloseable {
         return used ? lagNs : 0;
     }
 
+    @Override
+    public void startMeasuring() {
+        takeLagNs();
+        dropsBefore = swarm.kernelDrops();
+    }
+
     List<String> troubles() {
         List<String> troubles = new ArrayList<>();
-        if (swarm.kernelDrops() > 0) {
-            troubles.add("simulated clients read too slowly, and lost " + swarm.kernelDrops() + " datagrams");
+        long drops = swarm.kernelDrops() - dropsBefore;
+        if (drops > 0) {
+            troubles.add("simulated clients read too slowly, and lost " + drops + " datagrams");
         }
         if (swarm.counters().get("loop_errors_total").value() > 0) {
             troubles.add("a simulated client threw an exception; see the log");

@@ -50,6 +50,11 @@ public final class SimRig extends ClusterRig implements Shard {
     }
 
     @Override
+    public boolean isRealTime() {
+        return false;
+    }
+
+    @Override
     public Share share() {
         return Share.ALL;
     }
