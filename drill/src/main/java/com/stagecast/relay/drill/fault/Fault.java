@@ -27,6 +27,8 @@ public record Fault(
         DEAF_TO_SERVERS,
         MUTE_TO_LISTENERS,
         CUT_FROM_OTHER_CELLS,
+        /** The victims lose the other nodes outside cells. Each cell, at random, keeps one side or both. */
+        PARTITION,
         CLOCK_STEP,
         CRASH_LOOP,
         FLOOD,

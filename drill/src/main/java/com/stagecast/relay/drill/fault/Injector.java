@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Collectors;
 
 /** Turns each fault into steps on a {@link Fleet}, and undoes them. It belongs to the director. */
 public final class Injector {
@@ -59,8 +58,12 @@ public final class Injector {
     }
 
     /** Starts a fault on victims of the caller's choice. */
-    public Injection inject(Fault fault, List<Node> victims) {
-        Active started = new Active(fault, victims, Conditions.of(fault, outsiders(victims)));
+    public Injection inject(Fault fault, List<Node> chosen) {
+        Cut cut = fault.kind() == Kind.PARTITION
+                ? Cut.atRandom(chosen, fleet.nodes(), seeds.split())
+                : Cut.around(chosen, fleet.nodes());
+        List<Node> victims = cut.inside();
+        Active started = new Active(fault, victims, Conditions.of(fault, cut.outside()));
         Injection injection = enter(started, () -> undo(started));
         victims.forEach(this::imposeConditions);
         begin(started);
@@ -123,6 +126,7 @@ public final class Injector {
                     DEAF_TO_SERVERS,
                     MUTE_TO_LISTENERS,
                     CUT_FROM_OTHER_CELLS,
+                    PARTITION,
                     CLOCK_STEP,
                     FLOOD -> {}
         }
@@ -248,15 +252,6 @@ public final class Injector {
                 .filter(each -> each.fault.kind() != Kind.CLOCK_STEP)
                 .forEach(each -> each.victims.forEach(node -> names.add(node.name())));
         return names;
-    }
-
-    /** Those whom a cut parts from the victims: everybody but the victims and their cells. */
-    private Set<String> outsiders(List<Node> victims) {
-        Set<String> cells = victims.stream().map(Node::cell).collect(Collectors.toSet());
-        return fleet.nodes().stream()
-                .filter(node -> !victims.contains(node) && (node.cell().isEmpty() || !cells.contains(node.cell())))
-                .map(Node::name)
-                .collect(Collectors.toSet());
     }
 
     /** A cell is out of service if it is the target, or if it has lost all of its voice servers or bridges. */

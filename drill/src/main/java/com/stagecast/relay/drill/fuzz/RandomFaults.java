@@ -10,6 +10,9 @@ final class RandomFaults {
     /** From the end of one failure until the next: time for a process to start, and for listeners to find a standby. */
     private static final double SETTLE_S = 3;
 
+    /** Long enough to outlast a lease, a barrier and the successor's first frames. */
+    private static final double LONGEST_S = 4;
+
     private static final String[] PROCESS = {"crash", "vanish", "pause"};
 
     private final Dice dice;
@@ -56,7 +59,8 @@ final class RandomFaults {
         while (count < faults) {
             atS += dice.anySize(0.02, 2);
             double forS = dice.anySize(0.1, 3);
-            switch (dice.whole(1, 10)) {
+            switch (dice.whole(1, 13)) {
+                case 11, 12, 13 -> partition(atS, dice.between(1.5, LONGEST_S));
                 case 1 -> cell(atS, forS);
                 case 2 ->
                     add(atS, forS, dice.oneOf("broker", "bridge"), dice.oneOf("all", "largest_minority"), relay());
@@ -66,7 +70,18 @@ final class RandomFaults {
                 default -> path(atS, forS);
             }
         }
-        return atS + 3 + SETTLE_S / 2;
+        return atS + LONGEST_S + 1;
+    }
+
+    /** Partitions and nothing else, since in a pile-up few hand-offs get far enough to be at risk. */
+    double split(int faults) {
+        double atS = FILLED_S;
+        while (count < faults / 2) {
+            double forS = dice.between(2, LONGEST_S);
+            partition(atS, forS);
+            atS += dice.chance(0.3) ? dice.between(0.1, 1) : forS + dice.between(0.5, 1.5);
+        }
+        return atS + LONGEST_S;
     }
 
     private void path(double atS, double forS) {
@@ -89,6 +104,14 @@ final class RandomFaults {
             kind = dice.oneOf("disk_loss", "disk_rollback");
         }
         add(atS, forS, role, pick, kind);
+    }
+
+    /** What the barrier is for: a broker that the registry cannot reach, and that listeners still can. */
+    private void partition(double atS, double forS) {
+        add(atS, forS, dice.oneOf("broker", "broker", "machine"), "carrying_speaker:match", "partition");
+        if (dice.chance(0.5)) {
+            add(atS + dice.between(0, 1), dice.between(0.05, 0.3), "bridge", dice.oneOf("all", "random"), "crash");
+        }
     }
 
     private void cell(double atS, double forS) {
@@ -127,7 +150,11 @@ final class RandomFaults {
                     case "crash_loop" -> "up_s = " + text(dice.between(0.2, 1.5)) + "\nduplicate = 0.3\n";
                     default -> "";
                 });
-        if (dice.chance(0.4)) {
+        if (kind.equals("partition")) {
+            tables.append("handoff_after_ms = ")
+                    .append(text(dice.between(0, 300)))
+                    .append('\n');
+        } else if (dice.chance(0.4)) {
             tables.append("handoff_after_ms = ")
                     .append(text(dice.between(0, forS * 1000)))
                     .append('\n');

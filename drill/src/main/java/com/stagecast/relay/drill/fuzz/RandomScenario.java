@@ -27,8 +27,10 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         int cells = dice.whole(2, 4);
         int servers = dice.whole(2, 3);
         RandomFaults schedule = new RandomFaults(dice, cells);
-        double runS = harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults);
-        return header(dice, cells, servers, runS) + rooms(dice) + links(dice) + schedule + limits();
+        boolean split = harsh && dice.chance(0.4);
+        double runS = split ? schedule.split(faults) : harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults);
+        String turnS = split ? "[5, 20]" : harsh ? "[0.2, 3]" : "[1, 3]";
+        return header(dice, cells, servers, runS) + rooms(dice, turnS) + links(dice) + schedule + limits();
     }
 
     private String header(Dice dice, int cells, int servers, double runS) {
@@ -51,7 +53,7 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                         harsh ? "harsh" : "random",
                         seed,
                         seed,
-                        harsh ? dice.oneOf("near", "far", "bad") : "near",
+                        harsh ? dice.oneOf("near", "near", "far", "bad") : "near",
                         harsh ? "bad" : "phone",
                         harsh ? "address_change_every_s = 8\nstop_reading = { share = 0.3, for_s = [0.1, 2] }\n" : "",
                         text(runS),
@@ -62,7 +64,7 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                         dice.whole(20, harsh ? 200 : 80));
     }
 
-    private String rooms(Dice dice) {
+    private String rooms(Dice dice, String turnS) {
         return """
                 [[rooms]]
                 id = "match"
@@ -70,10 +72,10 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                 curve = [[0, 0], [%d, 1]]
                 talk = "caster"
                 speakers = 3
-                turn_s = [%s, 3]
+                turn_s = %s
                 contested = 0.25
                 straight_back = 0.25
-                deposed_keeps_sending = { share = 0.6, for_s = [0.3, 3] }
+                deposed_keeps_sending = { share = %s }
                 first_sequence = "%s"
 
                 [[rooms]]
@@ -95,7 +97,8 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                 """.formatted(
                         listeners,
                         RandomFaults.FILLED_S - 1,
-                        harsh ? "0.2" : "1",
+                        turnS,
+                        harsh ? "0.9, for_s = [1, 5]" : "0.6, for_s = [0.3, 3]",
                         dice.oneOf("zero", "near_wrap"),
                         dice.oneOf("none", "none", "dtx", "nothing"));
     }

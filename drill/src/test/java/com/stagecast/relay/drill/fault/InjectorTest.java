@@ -125,7 +125,7 @@ class InjectorTest implements Audience {
     void everyFaultIsUndone(Kind kind) {
         Injection injection =
                 rig.inject(new Fault(kind, Target.MACHINE, Pick.MOST_ROLES, "", 0.5, SECOND / 3, 0.5, SECOND), this);
-        assertThat(injection.victims()).hasSize(3);
+        assertThat(injection.victims()).hasSizeGreaterThanOrEqualTo(3);
         run(SECOND);
         injection.undo().run();
         run(2 * SECOND);
