@@ -35,7 +35,8 @@ import java.util.Map;
  * </pre>
  */
 public record ClusterDir(Path path) {
-    private static final int MAX_DOORS = 6;
+    /** Enough that when a cell's 200,000 listeners start afresh at once, each door's share fits its socket. */
+    private static final int MAX_DOORS = 48;
 
     /** Writes the cluster file, and then {@link #issueKeys}. Secrets and data that are already there stay. */
     public static ClusterDir create(Path path, ClusterFile file) throws IOException {

@@ -143,6 +143,22 @@ class AssignmentTest {
     }
 
     @Test
+    void goesBackToTheRealSeatWithinTenSecondsOfALaterJoinElsewhereThatWasAbandoned() {
+        Show show = new Show(Scale.of(2, 2, 100), 1);
+        Fan real = show.seat(1, ONE).getFirst();
+        Fan abandoned = show.join(real.name, ListenerOptions.DEFAULT.preferring(TWO));
+        assertThat(show.cluster.world().runUntil(() -> abandoned.seat() != null, SECOND))
+                .isTrue();
+        abandoned.phone.kill();
+        show.runFor(10 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.GetAssignment(ROOM, real.name)).cell())
+                .isEqualTo(ONE);
+        assertThat(real.machine.stats().lost()).isZero();
+        show.assertListsExactly(List.of(real));
+    }
+
+    @Test
     void listsNobodyTwiceFromTheMomentThatACutOffOrFrozenCellReturns() {
         for (Kind kind : List.of(Kind.CUT_FROM_OTHER_CELLS, Kind.PAUSE)) {
             Show show = new Show(Scale.of(3, 2, 100), 1);

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * does the same work however many rooms and listeners there are.
  */
 public final class Door {
-    /** Anybody can ask, and the thread has audio to send, so a door answers 25,000 a second at most. */
-    private static final long COST_NS = Timing.SECOND / 25_000;
+    /** Anybody can ask, and the thread has audio to send, so a door answers 50,000 a second at most. */
+    private static final long COST_NS = Timing.SECOND / 50_000;
 
     private static final long BURST_NS = 200 * Timing.MS;
 

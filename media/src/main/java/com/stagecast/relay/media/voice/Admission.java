@@ -62,7 +62,8 @@ final class Admission {
         void refuse(Reason reason);
     }
 
-    private record Checked(Claims claims, @Nullable Receipt receipt) {}
+    private record Checked(
+            Claims claims, boolean expired, @Nullable Receipt receipt) {}
 
     private record Unfed(Seat seat, @Nullable Receipt receipt, long untilNs) {}
 
@@ -150,9 +151,11 @@ final class Admission {
         try {
             Claims claims = context.tokens().verify(request.token(), wallMs);
             Receipt receipt = request.receipt().length == 0 ? null : Receipt.read(new Reader(request.receipt()));
-            boolean genuine =
-                    receipt != null && receipt.isFor(context.identity().trust(), claims.participant());
-            return new Checked(claims, genuine ? receipt : null);
+            // A receipt stands in for a token that has expired. Otherwise the roster checks it, if it needs it.
+            boolean forged = receipt != null
+                    && claims.isExpired(wallMs)
+                    && !receipt.isFor(context.identity().trust(), claims.participant());
+            return new Checked(claims, claims.isExpired(wallMs), forged ? null : receipt);
         } catch (Tokens.BadTokenException | MalformedException e) {
             return null;
         }
@@ -170,7 +173,7 @@ final class Admission {
             return shown != null && shown.room() <= catalog.version() ? Reason.ROOM_ENDED : Reason.NO_SUCH_ROOM;
         }
         Receipt receipt = shown != null && shown.room() == room.id() ? shown : null;
-        if (receipt == null && claims.isExpired(env.wallMs())) {
+        if (receipt == null && checked.expired()) {
             return Reason.TOKEN_EXPIRED;
         }
         Pass pass = new Pass(room.id(), claims.participant(), 0, claims.issuedAtMs());

@@ -26,6 +26,7 @@ public final class Locator {
     private static final long SHORTEST_ROUND_NS = 60 * Timing.MS;
     private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
     private static final int ROUNDS_AT_DOORS = 5;
+    private static final int SECOND_TRY_ROUND = 3;
     private static final int ROUNDS_AT_CELLS = 4;
     private static final long FIRST_PAUSE_NS = 200 * Timing.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
@@ -63,6 +64,7 @@ public final class Locator {
         final long startedNs;
         long roundNs = FIRST_ROUND_NS;
         int rounds;
+        int questions;
 
         @Nullable
         Reason refusal;
@@ -167,7 +169,10 @@ public final class Locator {
     private void askDoors(Attempt current) {
         Locate.Step step = failures == 0 ? Locate.Step.FIRST : Locate.Step.AGAIN;
         List<Address> doors = relay.doors();
-        for (int left = Math.min(current.rounds, doors.size()); left > 0; left--) {
+        // A silent door may be swamped, so each is asked twice at most, and the second time only after a long wait.
+        int allowed = doors.size() * (current.rounds < SECOND_TRY_ROUND ? 1 : 2) - current.questions;
+        for (int left = Math.min(current.rounds, allowed); left > 0; left--) {
+            current.questions++;
             nextDoor = (nextDoor + 1) % doors.size();
             ask(current, doors.get(nextDoor), step);
         }
@@ -213,7 +218,8 @@ public final class Locator {
     }
 
     private void fail(@Nullable Reason reason) {
-        long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures++, 8));
+        long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
+        failures += reason == null ? 2 : 1;
         attempt = null;
         dueNs = env.nowNs() + pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4);
         events.onDelayed(reason);
