@@ -51,7 +51,9 @@ The tests of single scenarios all passed at once. The run found no lost write, b
 | A follower shut itself down, 4 times in about 100 faults | The skip above made leaders send snapshots to followers whose logs went further, which Ratis does not expect | Refuse a snapshot that the log already covers (6594add) |
 
 The first guess for the long outages was split votes on a busy machine. The logs showed elections of about 100 ms.
-After the second fix, the worst of 72 kills, pauses and cuts of a leader was 1.9 s.
+After the second fix, the worst of 72 kills, pauses and cuts of a leader was 1.9 s. After the last, 50 more faults lost nothing and shut no follower down.
+
+Following the runbook on a running cluster found one more: the API refused to add a node with the registry's role, so a replacement could vote and lead while no broker dialled it (2c910c6).
 
 ## TLS without more secrets
 
