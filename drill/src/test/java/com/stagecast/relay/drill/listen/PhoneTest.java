@@ -83,7 +83,7 @@ class PhoneTest {
         List<Long> dueTimes = new ArrayList<>();
         phone.onPlay = frame -> {
             dueTimes.add(playout.schedule(frame, phone.process.nowNs()));
-            assertThat(dueTimes.getLast() - frame.captureNs()).isLessThan(80 * Timing.MS);
+            assertThat(dueTimes.getLast() - frame.captureNs()).isLessThan(100 * Timing.MS);
         };
 
         for (int turn = 0; turn < 12; turn++) {

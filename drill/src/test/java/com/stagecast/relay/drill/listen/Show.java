@@ -45,6 +45,8 @@ final class Show {
     final List<Phone> phones = new ArrayList<>();
     final Map<Address, Phone> byAddress = new HashMap<>();
 
+    final Map<Address, Core> cores = new HashMap<>();
+
     /** Sees every datagram first, and loses those for which it is true. */
     Filter loses = (_, _, _) -> false;
 
@@ -214,10 +216,17 @@ final class Show {
         if (loses.test(from, to, datagram)) {
             return;
         }
+        if (phone != null && cores.containsKey(from)) {
+            cores.get(from).onSent(datagram);
+        }
+        Core receiver = cores.get(to);
+        LongConsumer arrive = receiver == null
+                ? arriveAfterNs
+                : delayNs -> world.after(delayNs, () -> receiver.onArrival(from, datagram, phone != null));
         if (phone == null) {
-            arriveAfterNs.accept(LAN_NS);
+            arrive.accept(LAN_NS);
         } else {
-            phone.carry(byAddress.containsKey(from), datagram, arriveAfterNs);
+            phone.carry(byAddress.containsKey(from), datagram, arrive);
         }
     }
 }

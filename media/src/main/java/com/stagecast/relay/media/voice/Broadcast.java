@@ -29,7 +29,9 @@ final class Broadcast {
 
     private static final long LULL_BEACON_NS = 200 * Timing.MS;
     private static final long FEED_CHECK_NS = 4 * Timing.MS;
+    private static final long LATE_NS = 120 * Timing.MS;
     private static final int REPEATED_FRAMES = 6;
+    private static final int FRAME_HEADER_BYTES = 32;
 
     final Backlog backlog = new Backlog();
     final byte[] roomKey;
@@ -142,9 +144,21 @@ final class Broadcast {
         long promiseNs = promiseNs(nowNs);
         wave.dueNs = nowNs + promiseNs;
         long from = Math.max(wave.next, backlog.start());
-        long to = Math.min(end, from + bundling.mostFrames());
-        long first = wave.kind == Wave.Kind.REPEATING && !isLull(nowNs) ? firstRepeated(from, to) : from;
-        wave.next = send(wave.seats, head(promiseNs, backlog.before(first), nowNs), first, to);
+        Mark previous = backlog.before(from);
+        boolean late = from < end && nowNs - backlog.get(from).captureNs() > LATE_NS && fanOut.isBehind(nowNs);
+        if (late) {
+            // One full datagram is all there is time for, and the newest frames are the ones that can still be played.
+            long kept = firstThatFits(from, end);
+            previous = kept == from ? previous : Mark.NONE;
+            fanOut.skipped.add((kept - from) * wave.seats.size());
+            from = kept;
+        } else if (wave.kind == Wave.Kind.REPEATING && !isLull(nowNs)) {
+            from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
+            previous = backlog.before(from);
+        }
+        boolean strict = bundling.isForced() && !late && wave.kind == Wave.Kind.PLAYING;
+        long to = strict ? Math.min(end, from + bundling.frames()) : end;
+        wave.next = send(wave.seats, head(promiseNs, previous, nowNs), from, to);
         if (wave.next < end) {
             fanOut.enqueue(wave, nowNs);
         }
@@ -180,22 +194,20 @@ final class Broadcast {
     }
 
     private AudioHead head(long promiseNs, Mark previous, long nowNs) {
-        long lagNs = fanOut.lagNs(nowNs);
-        return new AudioHead(feedAlive, promiseNs == 0 ? 0 : ms(promiseNs + lagNs), ms(holdNs() + lagNs), previous);
+        int nextMs = promiseNs == 0 ? 0 : ms(promiseNs + fanOut.lagNs(nowNs));
+        return new AudioHead(feedAlive, fanOut.isBusy(nowNs), nextMs, ms(holdNs()), previous);
     }
 
-    /** Repeats never push a new frame into another datagram. */
-    private long firstRepeated(long from, long to) {
+    /** The first of the frames up to {@code to} that fit one datagram together. The last one always does. */
+    private long firstThatFits(long from, long to) {
         int bytes = 0;
-        long first = to;
-        while (first > Math.max(backlog.start(), from - REPEATED_FRAMES)) {
-            bytes += backlog.get(first - 1).payload().length + FanOut.MAX_FRAME_HEADER_BYTES;
+        for (long index = to - 1; index >= from; index--) {
+            bytes += backlog.get(index).payload().length + FRAME_HEADER_BYTES;
             if (bytes > Frame.MAX_PAYLOAD_BYTES) {
-                break;
+                return Math.min(index + 1, to - 1);
             }
-            first--;
         }
-        return Math.min(first, from);
+        return from;
     }
 
     private int bundle() {

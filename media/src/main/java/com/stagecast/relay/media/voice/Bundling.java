@@ -9,6 +9,7 @@ final class Bundling {
     static final int MAX_FRAMES = 3;
 
     private static final double RAISE_ABOVE_LOAD = 0.7;
+    private static final double FULL_LOAD = 0.9;
 
     /** What the load must be expected to stay under, one step down. The distance to the other bound stops flapping. */
     private static final double EASE_BELOW_LOAD = 0.55;
@@ -23,6 +24,7 @@ final class Bundling {
     private final boolean forced;
     private final Counter gauge;
     private int frames;
+    private double load;
     private long raisedNs;
     private long tightNs;
 
@@ -38,16 +40,24 @@ final class Bundling {
         return frames;
     }
 
-    /** How many frames to pack when the server is behind and they are there anyway. */
-    int mostFrames() {
-        return forced ? frames : MAX_FRAMES;
+    boolean isForced() {
+        return forced;
+    }
+
+    boolean isAtMost() {
+        return forced || frames == MAX_FRAMES;
+    }
+
+    /** Whether the server is all but full, with nothing more to gain by bundling. */
+    boolean isExhausted() {
+        return isAtMost() && load > FULL_LOAD;
     }
 
     void adapt(long nowNs) {
+        load = env.load();
         if (forced) {
             return;
         }
-        double load = env.load();
         if (load > RAISE_ABOVE_LOAD && frames < MAX_FRAMES && nowNs - raisedNs >= RAISE_AFTER_NS) {
             set(frames + 1);
             raisedNs = nowNs;

@@ -12,15 +12,16 @@ import java.util.Queue;
 
 /** Sends the waves that are due, a slice at a time. Each wave is queued at most once, which bounds the queues. */
 final class FanOut {
-    static final int MAX_FRAME_HEADER_BYTES = 56;
-
     /** A wave waits this long in the ordinary course of a pass over a busy server's listeners. */
     private static final long USUAL_WAIT_NS = 20 * Timing.MS;
 
-    private static final long MOST_LAG_NS = 110 * Timing.MS;
+    private static final long MOST_LAG_NS = 250 * Timing.MS;
 
-    /** The worst lag is forgotten in about half a second. */
+    /** A lag of 100 ms is forgotten in half a second. */
     private static final int LAG_DECAY_DIVISOR = 5;
+
+    /** Deliveries that the server had no time for. */
+    final Counter skipped;
 
     private final Env env;
     private final Bundling bundling;
@@ -40,6 +41,7 @@ final class FanOut {
         this.bundling = bundling;
         deliveries = env.counters().get("deliveries_total");
         datagrams = env.counters().get("audio_datagrams_total");
+        skipped = env.counters().dropped("no_time_to_send");
         beacons = env.counters().get("beacons_total");
     }
 
@@ -80,7 +82,12 @@ final class FanOut {
 
     /** Whether the server lags although it bundles all it can, so that other work has to give way. */
     boolean isBehind(long nowNs) {
-        return lagNs(nowNs) > 0 && bundling.frames() == bundling.mostFrames();
+        return lagNs(nowNs) > 0 && bundling.isAtMost();
+    }
+
+    /** Whether it is behind, or is about to be. */
+    boolean isBusy(long nowNs) {
+        return isBehind(nowNs) || bundling.isExhausted();
     }
 
     /**

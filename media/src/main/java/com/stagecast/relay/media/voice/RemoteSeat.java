@@ -21,6 +21,9 @@ final class RemoteSeat extends Seat {
 
     private static final long BURST_NS = Timing.SECOND;
 
+    /** Requests for cover that come closer together than this get one answer. */
+    private static final long SAME_COVER_NS = 20 * Timing.MS;
+
     final Session session;
     final long tagHigh;
     final long tagLow;
@@ -92,12 +95,7 @@ final class RemoteSeat extends Seat {
             switch (request) {
                 case Request.Ping ping -> onPing(ping, nowNs);
                 case Request.Resend resend -> onResend(resend, nowNs);
-                case Request.Cover cover -> {
-                    coverEndNs = nowNs + Request.COVER_MS * Timing.MS;
-                    place(nowNs);
-                    catchUp(cover.after(), nowNs);
-                    server.env.counters().get("covers_total").increment();
-                }
+                case Request.Cover cover -> onCover(cover, nowNs);
                 case Request.Rest _ -> {
                     coverEndNs = 0;
                     place(nowNs);
@@ -159,7 +157,18 @@ final class RemoteSeat extends Seat {
             }
             advice = hasGoodStandby() ? null : chooseStandby(ping.avoid());
         }
-        server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, audience.broadcast.newest(), advice));
+        Mark newest = server.fanOut.isBusy(nowNs) ? Mark.NONE : audience.broadcast.newest();
+        server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, newest, advice));
+    }
+
+    private void onCover(Request.Cover cover, long nowNs) {
+        long coverNs = Request.COVER_MS * Timing.MS;
+        if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
+            coverEndNs = nowNs + coverNs;
+            place(nowNs);
+            catchUp(cover.after(), nowNs);
+            server.env.counters().get("covers_total").increment();
+        }
     }
 
     private void onResend(Request.Resend resend, long nowNs) {

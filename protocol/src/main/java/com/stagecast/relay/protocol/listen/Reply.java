@@ -38,7 +38,7 @@ public sealed interface Reply {
     /**
      * Answers a ping.
      *
-     * @param newest the last frame that the server has, or {@link Mark#NONE} if that is too old to play
+     * @param newest the last frame that the server has, or {@link Mark#NONE} if that is too old or the server is busy
      * @param standby null unless the listener needs another
      */
     record Pong(

@@ -20,21 +20,37 @@ final class Failover {
     /** Longer than the moments for which a lagging server seems to have caught up. */
     private static final long TRUST_AGAIN_AFTER_NS = 200 * Timing.MS;
 
+    /** A server is allowed this much more while it is busy, and for a while after its standby proved no better. */
+    private static final long PATIENCE_NS = 120 * Timing.MS;
+
+    private static final long PATIENT_FOR_NS = 2 * Timing.SECOND;
+
     private static final long PING_AFTER_NS = 200 * Timing.MS;
     private static final long PING_ALONE_AFTER_NS = 60 * Timing.MS;
     private static final long PING_AGAIN_AFTER_NS = 500 * Timing.MS;
 
+    private static final int QUICK_COVERS = 24;
+    private static final long QUICK_COVER_NS = 12 * Timing.MS;
     private static final long COVER_AGAIN_NS = 25 * Timing.MS;
+    private static final long LONGEST_COVER_AGAIN_NS = Timing.SECOND;
     private static final long RENEW_COVER_NS = Request.COVER_MS * Timing.MS * 2 / 5;
 
+    private final Gate gate;
     private Mark owed = Mark.NONE;
     private long owedByNs;
     private boolean inDoubt;
+    private long doubtedNs;
+    private long patientUntilNs;
     private long soundAgainNs;
     private long failedSinceNs;
     private long levelNs;
     private long coverAtNs;
-    private long coverAgainNs;
+    private long coveredNs;
+    private int coversUnanswered;
+
+    Failover(Gate gate) {
+        this.gate = gate;
+    }
 
     /** Whether the standby is being asked to cover. */
     boolean isInDoubt() {
@@ -43,20 +59,20 @@ final class Failover {
 
     /** The standby has this frame, so the server has a moment to show it too. */
     void onShownByStandby(Mark place, Line server, Line standby, long nowNs) {
-        if (place.isAfter(server.newest) && !owed.isAfter(server.newest)) {
+        if (!standby.isBusy() && place.isAfter(server.newest) && !owed.isAfter(server.newest)) {
             owed = place;
             owedByNs = nowNs + server.holdNs() + Math.min(server.slackNs(), standby.slackNs());
         }
     }
 
     boolean isSound(@Nullable Line server, long nowNs) {
-        return server != null && server.isSound(nowNs) && (nowNs < owedByNs || !owed.isAfter(server.newest));
+        return server != null && server.isSound(nowNs) && nowNs < owedByNs(server);
     }
 
     /** Asks again at once, of a standby that is new or has just learnt our address. */
     void coverAfresh() {
         coverAtNs = 0;
-        coverAgainNs = COVER_AGAIN_NS;
+        coversUnanswered = 0;
     }
 
     /** Starts again with a new server. */
@@ -64,6 +80,7 @@ final class Failover {
         owed = Mark.NONE;
         inDoubt = false;
         failedSinceNs = 0;
+        patientUntilNs = 0;
     }
 
     boolean shouldTakeOver(@Nullable Line server, Line standby, boolean moving, long nowNs) {
@@ -79,31 +96,63 @@ final class Failover {
     }
 
     /** Starts, renews or ends the cover, and returns when to call again. */
-    long onTick(@Nullable Line server, @Nullable Line standby, Mark mark, boolean moving, long nowNs) {
+    long onTick(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
         boolean keepsPromises = server != null && server.isSound(nowNs);
         failedSinceNs = keepsPromises ? 0 : failedSinceNs == 0 ? nowNs : failedSinceNs;
         if (server != null && (standby == null || !standby.newest.isAfter(server.newest))) {
             levelNs = nowNs;
         }
+        if (server != null && standby != null && !moving && isNoBetter(standby, server)) {
+            rest(standby);
+            patientUntilNs = nowNs + PATIENT_FOR_NS;
+        }
+        if (server != null && !moving && !inDoubt && (nowNs < patientUntilNs || server.isBusy())) {
+            long waitUntilNs = Math.max(server.promisedByNs(), server.audioNs()) + PATIENCE_NS;
+            owed = nowNs < patientUntilNs ? Mark.NONE : owed;
+            waitUntilNs = Math.min(waitUntilNs, owedByNs(server));
+            if (nowNs < waitUntilNs && !server.isUnfed(nowNs)) {
+                return waitUntilNs;
+            }
+        }
         if (server == null || moving || !isSound(server, nowNs)) {
             doubt(server, standby, nowNs);
-            return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(standby, mark, nowNs);
+            return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(standby, nowNs);
         }
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
         if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
-            inDoubt = false;
-            if (standby != null) {
-                standby.send(new Request.Rest());
-            }
+            rest(standby);
         }
-        long dueNs = Math.min(server.promisedByNs(), owed.isAfter(server.newest) ? owedByNs : Long.MAX_VALUE);
+        long dueNs = Math.min(server.promisedByNs(), owedByNs(server));
         return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
+    }
+
+    /**
+     * Whether a server that has sent again since it fell into doubt is as good as its standby. Then the trouble is a
+     * shortage, in the cell or on this device, and two streams would make it worse.
+     */
+    private boolean isNoBetter(Line standby, Line server) {
+        return inDoubt
+                && server.audioNs() > doubtedNs
+                && standby.audioNs() > doubtedNs
+                && (standby.isLate() || (standby.isBusy() && !server.isLate() && failedSinceNs == 0));
+    }
+
+    private long owedByNs(Line server) {
+        return owed.isAfter(server.newest) ? owedByNs : Long.MAX_VALUE;
+    }
+
+    private void rest(@Nullable Line standby) {
+        inDoubt = false;
+        if (standby != null) {
+            standby.send(new Request.Rest());
+        }
     }
 
     private void doubt(@Nullable Line server, @Nullable Line standby, long nowNs) {
         soundAgainNs = 0;
         if (!inDoubt) {
             inDoubt = true;
+            doubtedNs = nowNs;
             coverAfresh();
         }
         if (server != null && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
@@ -115,13 +164,29 @@ final class Failover {
         }
     }
 
-    private long cover(Line standby, Mark mark, long nowNs) {
+    private long cover(Line standby, long nowNs) {
         boolean answered = nowNs < standby.promisedByNs();
-        if (nowNs >= coverAtNs + (answered && coverAtNs != 0 ? RENEW_COVER_NS : 0)) {
-            standby.send(new Request.Cover(mark));
-            coverAgainNs = answered ? COVER_AGAIN_NS : Math.min(coverAgainNs * 3 / 2, RENEW_COVER_NS);
-            coverAtNs = nowNs + Math.max(coverAgainNs, standby.rttNs() / 3);
+        if (answered && coversUnanswered > 0) {
+            coversUnanswered = 0;
+            coverAtNs = coveredNs;
+        }
+        if (nowNs >= coverAtNs + (answered ? RENEW_COVER_NS : 0)) {
+            standby.send(new Request.Cover(gate.mark()));
+            coveredNs = nowNs;
+            coverAtNs = answered ? nowNs : nowNs + coverAgainNs(standby, nowNs);
         }
         return answered ? Math.min(standby.promisedByNs(), coverAtNs + RENEW_COVER_NS) : coverAtNs;
+    }
+
+    /**
+     * On a link that loses datagrams, the request is repeated quickly, to outlast a burst. On a clean one a late answer
+     * means a busy standby, which repeats would only make busier.
+     */
+    private long coverAgainNs(Line standby, long nowNs) {
+        int quick = gate.isLossy(nowNs) ? QUICK_COVERS : 0;
+        int slow = coversUnanswered++ - quick;
+        return slow < 0
+                ? QUICK_COVER_NS
+                : Math.min(standby.rttNs() + (COVER_AGAIN_NS << Math.min(slow, 6)), LONGEST_COVER_AGAIN_NS);
     }
 }

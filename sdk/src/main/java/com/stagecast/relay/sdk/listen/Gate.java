@@ -27,13 +27,17 @@ final class Gate {
 
     private static final long FIRST_ASK_NS = 4 * Timing.MS;
     private static final long SHORTEST_ASK_AGAIN_NS = 25 * Timing.MS;
-    private static final long REPEATS_FOR_NS = 60 * Timing.SECOND;
+    /** On a shorter link than this, frames that are too old to ask for mean a slow device, which repeats would swamp. */
+    private static final long NEAR_RTT_NS = 70 * Timing.MS;
+
+    private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long askAtNs = Long.MAX_VALUE;
     private boolean askedBefore;
+    private long lossyUntilNs;
     private long repeatsUntilNs;
     private @Nullable Frame last;
     private long lastPlayedNs;
@@ -50,6 +54,10 @@ final class Gate {
 
     Mark mark() {
         return sequencer.mark();
+    }
+
+    boolean isLossy(long nowNs) {
+        return nowNs < lossyUntilNs;
     }
 
     /** Whether the link loses datagrams and is too long to count on asking for them. */
@@ -69,18 +77,19 @@ final class Gate {
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
-        boolean missedOne =
-                head.previous().isAfter(from.newest) && head.previous().isAfter(mark());
+        boolean missedOne = played > 0
+                && head.previous().isAfter(from.seen)
+                && head.previous().isAfter(mark());
+        lossyUntilNs = missedOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
         if (body.remaining() > 0) {
             datagrams++;
             inTime = offerAll(from, head.previous(), missedOne, body, nowNs);
         } else if (inTime && head.previous().isAfter(from.newest)) {
             from.newest = head.previous();
-            announced = missedOne && played > 0 ? head.previous() : announced;
+            announced = missedOne ? head.previous() : announced;
         }
-        if (inTime) {
-            from.onAudio(head, stampUs, nowNs);
-        }
+        from.seen = head.previous().isAfter(from.seen) ? head.previous() : from.seen;
+        from.onAudio(head, stampUs, inTime, nowNs);
     }
 
     boolean hasNext(long nowNs) {
@@ -146,6 +155,14 @@ final class Gate {
         return new ListenerStats(played, lost, late, repaired, datagrams, switches, rttNs, ageNs, longestGapNs);
     }
 
+    /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
+    private long patienceNs(Frame frame) {
+        long missing = frame.grant() == mark().grant() ? frame.sequence() - mark().sequence() : 0;
+        return missing > Sequencer.MAX_WAITING
+                ? Timing.MAX_AGE_NS // the sequence has jumped, at the start of a take
+                : Timing.MAX_AGE_NS - missing * frame.durationUs() * 1000;
+    }
+
     /** Says whether the last of the frames was in time. */
     private boolean offerAll(Line from, Mark first, boolean missedOne, Reader body, long nowNs) {
         Mark previous = first;
@@ -153,17 +170,20 @@ final class Gate {
         while (body.remaining() > 0) {
             Frame frame = Frame.read(body, from.clock, nowNs);
             Mark place = Mark.of(frame);
-            boolean news = place.isAfter(from.newest);
+            boolean news = place.isAfter(from.seen);
+            from.seen = news ? place : from.seen;
             inTime = !frame.isTooOld(nowNs);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
                 long waitNs = leftNs > from.rttNs() ? leftNs : Math.min(leftNs, REORDER_NS);
-                Sequencer.Verdict verdict = sequencer.offer(frame, previous, nowNs + waitNs);
+                Sequencer.Verdict verdict =
+                        sequencer.offer(frame, previous, nowNs + Math.min(waitNs, patienceNs(frame)));
                 repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
-                if (missedOne && played > 0 && leftNs < 2 * from.rttNs()) {
-                    repeatsUntilNs = nowNs + REPEATS_FOR_NS;
+                long bestRttNs = from.clock.bestRttNs();
+                if (missedOne && bestRttNs > NEAR_RTT_NS && leftNs / 2 < bestRttNs) {
+                    repeatsUntilNs = nowNs + REMEMBER_LOSS_NS;
                 }
-                from.newest = news ? place : from.newest;
+                from.newest = place.isAfter(from.newest) ? place : from.newest;
             } else if (news) {
                 late++;
             }

@@ -42,8 +42,11 @@ final class Line {
     final long dialedNs;
     final PeerClock clock = new PeerClock();
 
-    /** The last frame that this server has sent or announced. */
+    /** The last frame that this server has sent or announced in time. */
     Mark newest = Mark.NONE;
+
+    /** The same, counting frames that came too late. */
+    Mark seen = Mark.NONE;
 
     private final Env env;
     private String server;
@@ -65,7 +68,11 @@ final class Line {
     private long promisedByNs;
     private long soundSinceNs;
     private long holdNs;
+    private long audioNs;
     private boolean feedAlive = true;
+    private boolean hasSounded;
+    private boolean busy;
+    private boolean late;
 
     /** Dials a voice server of the cluster: the named one, or whichever has the address if the name is empty. */
     Line(Env env, Trust trust, Address address, String server, Dialer.Greeting greeting) {
@@ -149,8 +156,24 @@ final class Line {
         return !feedAlive && nowNs < promisedByNs;
     }
 
-    boolean hasSentAudio() {
-        return stampUs != 0;
+    /** Whether any audio datagram has come in time. */
+    boolean hasSounded() {
+        return hasSounded;
+    }
+
+    /** When the last audio datagram came, in time or not. */
+    long audioNs() {
+        return audioNs;
+    }
+
+    /** Whether that datagram said that the server is busy. */
+    boolean isBusy() {
+        return busy;
+    }
+
+    /** Whether that datagram was too old to play. */
+    boolean isLate() {
+        return late;
     }
 
     long promisedByNs() {
@@ -218,17 +241,25 @@ final class Line {
         if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs && clock.isKnown()) {
             unansweredSinceNs = 0;
             pingAgainNs = PING_AGAIN_NS;
-            // Listeners who joined together drift apart.
-            pingAtNs = askedNs + PING_INTERVAL_NS - Math.floorMod(id + askedNs / 1000, 1024L) * Timing.MS / 2;
+            // Each session renews at its own point in the interval, so a crowd that joined together does not.
+            long earliestNs = askedNs + PING_INTERVAL_NS / 6;
+            pingAtNs = earliestNs + Math.floorMod(id - earliestNs, PING_INTERVAL_NS);
         }
     }
 
-    /** Notes an audio datagram that is in time. One that was overtaken or replayed says nothing of the present. */
-    void onAudio(AudioHead head, long datagramStampUs, long nowNs) {
+    /** Notes an audio datagram. One that was overtaken or replayed says nothing of the present. */
+    void onAudio(AudioHead head, long datagramStampUs, boolean inTime, long nowNs) {
+        if (datagramStampUs <= stampUs) {
+            return;
+        }
+        stampUs = datagramStampUs;
         heardNs = nowNs;
-        if (datagramStampUs > stampUs) {
+        audioNs = nowNs;
+        busy = head.busy();
+        late = !inTime;
+        if (inTime) {
             soundSinceNs = isSound(nowNs) ? soundSinceNs : nowNs;
-            stampUs = datagramStampUs;
+            hasSounded = true;
             feedAlive = head.feedAlive();
             holdNs = head.holdMs() * Timing.MS;
             promisedByNs = nowNs + head.nextMs() * Timing.MS + slackNs();
@@ -256,7 +287,7 @@ final class Line {
     void ping(Request.Ping ping, long nowNs) {
         send(ping);
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
-        pingAtNs = nowNs + Math.min(rttNs + pingAgainNs, LONGEST_PING_AGAIN_NS);
+        pingAtNs = nowNs + (busy ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, LONGEST_PING_AGAIN_NS));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }
 

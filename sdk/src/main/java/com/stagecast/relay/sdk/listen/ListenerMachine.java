@@ -40,7 +40,7 @@ public final class ListenerMachine implements Machine {
     private final Gate gate;
     private final Lines lines;
     private final Search search;
-    private final Failover failover = new Failover();
+    private final Failover failover;
     private ListenerState state = ListenerState.JOINING;
     private Cause cause = Cause.NONE;
     private @Nullable Seating seating;
@@ -57,6 +57,7 @@ public final class ListenerMachine implements Machine {
         sleepWatch = new SleepWatch(env);
         gate = new Gate(env);
         lines = new Lines(env);
+        failover = new Failover(gate);
         search = new Search(env, relay, token, options, this::onSetback);
     }
 
@@ -283,10 +284,10 @@ public final class ListenerMachine implements Machine {
             return nowNs;
         }
         Line server = lines.server();
-        long nextNs = failover.onTick(server, standby, gate.mark(), movingInCell, nowNs);
+        long nextNs = failover.onTick(server, standby, movingInCell, nowNs);
         nextNs = Math.min(nextNs, repair(nowNs));
         nextNs = Math.min(nextNs, lines.onTick(gate.wantsRepeats(nowNs), nowNs));
-        boolean hears = (server != null && server.hasSentAudio() && failover.isSound(server, nowNs))
+        boolean hears = (server != null && server.hasSounded() && failover.isSound(server, nowNs))
                 || (standby != null && failover.isInDoubt() && standby.isSound(nowNs));
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
         search.pursue(goal(moving, nowNs), server != null && answers(server, nowNs) ? server.address : null, nowNs);

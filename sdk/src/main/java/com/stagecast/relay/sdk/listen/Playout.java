@@ -15,25 +15,40 @@ public final class Playout {
     /** Returned for a frame that can no longer start in time. */
     public static final long MISSED = -1;
 
-    /** What is kept in hand beyond the slowest recent frame. */
-    private static final long MARGIN_NS = 20 * Timing.MS;
+    /** What a failover on a near link holds a frame up by, so that with this in hand it cannot be heard. */
+    private static final long DEFAULT_RESERVE_NS = 60 * Timing.MS;
 
-    /** The slowest frame is remembered for at least one such period and at most two. */
+    /** What is kept in hand beyond the slowest recent frame. */
+    private static final long MARGIN_NS = 10 * Timing.MS;
+
+    /** The quickest and slowest frames are remembered for at least one such period and at most two. */
     private static final long MEMORY_NS = 4 * Timing.SECOND;
 
     private static final int SPEED_UP_DIVISOR = 50;
 
+    private final long reserveNs;
     private long grant;
     private long sequence;
     private long mediaEndNs;
     private long soundEndNs;
     private long offsetNs; // from the take's timeline to the local clock
+    private long quickestNs;
+    private long quickestBeforeNs;
     private long slowestNs;
     private long slowestBeforeNs;
     private long forgetAtNs;
     private long concealedNs;
     private long waitedNs;
     private long frames;
+
+    public Playout() {
+        this(DEFAULT_RESERVE_NS);
+    }
+
+    /** Makes even the quickest frames wait this long, however steady the link is. */
+    public Playout(long reserveNs) {
+        this.reserveNs = reserveNs;
+    }
 
     /** Takes each played frame in turn, and returns when it should start, or {@link #MISSED}. */
     public long schedule(Frame frame, long nowNs) {
@@ -47,7 +62,7 @@ public final class Playout {
             long skippedNs = Math.max(0, mediaNs - mediaEndNs);
             long lostNs = Math.min(skippedNs, (frame.sequence() - sequence - 1) * durationNs);
             long pauseNs = skippedNs - lostNs;
-            long surplusNs = offsetNs - (Math.max(slowestNs, slowestBeforeNs) + MARGIN_NS);
+            long surplusNs = offsetNs - wantedOffsetNs();
             long stepNs = pauseNs / 2 + durationNs / SPEED_UP_DIVISOR;
             offsetNs -= Math.max(-stepNs, Math.min(stepNs, surplusNs));
             concealedNs += lostNs + Math.max(0, transitNs - offsetNs);
@@ -80,18 +95,27 @@ public final class Playout {
 
     /** Each take has its own timeline, so the delay that earlier ones built up is not carried over. */
     private void startTake(long transitNs, long nowNs) {
+        quickestNs = transitNs;
         slowestNs = transitNs;
-        slowestBeforeNs = transitNs;
-        forgetAtNs = nowNs + MEMORY_NS;
-        offsetNs = transitNs + Math.max(MARGIN_NS, soundEndNs - nowNs);
+        forgetAtNs = nowNs;
+        remember(transitNs, nowNs);
+        offsetNs = Math.max(wantedOffsetNs(), transitNs + soundEndNs - nowNs);
     }
 
     private void remember(long transitNs, long nowNs) {
         if (nowNs >= forgetAtNs) {
+            quickestBeforeNs = quickestNs;
             slowestBeforeNs = slowestNs;
+            quickestNs = transitNs;
             slowestNs = transitNs;
             forgetAtNs = nowNs + MEMORY_NS;
         }
+        quickestNs = Math.min(quickestNs, transitNs);
         slowestNs = Math.max(slowestNs, transitNs);
+    }
+
+    private long wantedOffsetNs() {
+        return Math.max(
+                Math.min(quickestNs, quickestBeforeNs) + reserveNs, Math.max(slowestNs, slowestBeforeNs) + MARGIN_NS);
     }
 }

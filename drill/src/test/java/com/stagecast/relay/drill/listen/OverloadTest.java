@@ -1,0 +1,99 @@
+package com.stagecast.relay.drill.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers on slow {@link Core}s. Asking for help costs CPU too, so it must never be what keeps a server behind. */
+class OverloadTest {
+    private static final int LISTENERS_EACH = 300;
+
+    /** At three frames a datagram, this fills two thirds of a core. */
+    private static final long COST_NS = Timing.SECOND * 3 / 50 / LISTENERS_EACH * 2 / 3;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void busyServersRecoverFromAStall(int servers) {
+        Show show = new Show(Scale.of(1, servers, LISTENERS_EACH), 1);
+        List<Core> cores = fill(show, servers);
+
+        cores.getFirst().work(150 * Timing.MS);
+        show.run(3000);
+
+        assertHealthy(show);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void busyClustersRecoverFromAShortageOfCpu(int cells) {
+        Show show = new Show(Scale.of(cells, 2, LISTENERS_EACH), 2);
+        List<Core> cores = fill(show, 2 * cells);
+
+        cores.forEach(core -> core.audioCostNs = 4 * COST_NS);
+        show.run(5000);
+        cores.forEach(core -> core.audioCostNs = COST_NS);
+        show.run(6000);
+
+        assertHealthy(show);
+    }
+
+    @Test
+    void serversAskedForAThirdMoreThanTheyCanSendPackMoreAndStayHeard() {
+        Show show = new Show(Scale.of(2, 2, LISTENERS_EACH), 4);
+        List<Core> cores = fill(show, 4);
+
+        cores.forEach(core -> core.audioCostNs = 2 * COST_NS);
+        show.run(10_000);
+
+        assertThat(show.phones.stream()
+                        .mapToLong(phone -> phone.played)
+                        .average()
+                        .orElseThrow())
+                .isGreaterThan(500 * 0.95);
+    }
+
+    @Test
+    void aCrowdAtAFullServersDoorCostsTheSeatedNothing() {
+        Show show = new Show(Scale.of(1, 1, LISTENERS_EACH), 3);
+        fill(show, 1);
+        List<Phone> seated = List.copyOf(show.phones);
+
+        for (int n = 0; n < LISTENERS_EACH; n++) {
+            show.phone(show.token("late" + n), ListenerOptions.DEFAULT, 20);
+            show.run(10);
+        }
+        show.run(3000);
+
+        assertThat(seated).allMatch(phone -> phone.missed == 0 && phone.gapMs() <= 200);
+    }
+
+    private static List<Core> fill(Show show, int servers) {
+        for (int n = 0; n < servers * LISTENERS_EACH * 9 / 10; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
+        }
+        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(1));
+        show.run(3000);
+        List<Core> cores = show.cluster.nodes(Role.VOICE).stream()
+                .map(server -> new Core(show, server, COST_NS))
+                .toList();
+        show.run(1000);
+        show.phones.forEach(Phone::startCounting);
+        return cores;
+    }
+
+    private static void assertHealthy(Show show) {
+        show.phones.forEach(Phone::startCounting);
+        show.run(3000);
+        assertThat(show.phones).allSatisfy(phone -> {
+            assertThat(phone.played).isGreaterThanOrEqualTo(147);
+            assertThat(phone.sent).as("datagrams sent in 3 s").isLessThanOrEqualTo(6);
+        });
+    }
+}
