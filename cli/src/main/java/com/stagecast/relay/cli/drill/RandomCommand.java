@@ -16,20 +16,21 @@ public final class RandomCommand implements Runnable {
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
 
-    @Option(names = "--listeners", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
-    private int listeners;
+    @Option(names = "--listeners", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+    private int listeners = RandomScenario.USUAL_LISTENERS;
+
+    @Option(
+            names = "--settle",
+            paramLabel = "SECONDS",
+            description = "From one failure's end to the next; real processes need about 8. Default: ${DEFAULT-VALUE}.")
+    private double settleS = RandomScenario.USUAL_SETTLE_S;
 
     @Override
     public void run() {
-        if (faults < 0 || listeners < 0) {
-            throw new IllegalArgumentException("--faults and --listeners cannot be negative");
+        if (faults < 0 || listeners < 1 || !(settleS >= 1 && settleS <= 600)) {
+            throw new IllegalArgumentException("--faults and --listeners must be positive, and --settle from 1 to 600");
         }
-        RandomScenario usual = RandomScenario.usual(seed, harsh);
-        System.out.print(new RandomScenario(
-                        seed,
-                        harsh,
-                        faults == 0 ? usual.faults() : faults,
-                        listeners == 0 ? usual.listeners() : listeners)
-                .toToml());
+        int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
+        System.out.print(new RandomScenario(seed, harsh, count, listeners, settleS).toToml());
     }
 }

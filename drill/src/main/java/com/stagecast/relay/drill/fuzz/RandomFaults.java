@@ -7,9 +7,6 @@ final class RandomFaults {
     /** By when the audience is seated and has its standbys. */
     static final int FILLED_S = 3;
 
-    /** From the end of one failure until the next: time for a process to start, and for listeners to find a standby. */
-    private static final double SETTLE_S = 3;
-
     /** Long enough to outlast a lease, a barrier and the successor's first frames. */
     private static final double LONGEST_S = 4;
 
@@ -30,7 +27,7 @@ final class RandomFaults {
      * Keeps to what the promises assume: the audio's path loses one server, machine or cell at a time, while the
      * control plane may lose anything up to all of it. Returns how long the run must be.
      */
-    double takeTurns(int faults) {
+    double takeTurns(int faults, double settleS) {
         double atS = FILLED_S;
         while (count < faults) {
             atS += dice.between(0, 0.5);
@@ -48,7 +45,7 @@ final class RandomFaults {
                     control(controlAtS, forS);
                 }
             }
-            atS += forS + SETTLE_S;
+            atS += forS + settleS;
         }
         return atS;
     }

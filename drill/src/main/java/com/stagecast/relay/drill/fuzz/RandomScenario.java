@@ -9,17 +9,22 @@ import static com.stagecast.relay.drill.fuzz.Dice.text;
  * @param harsh whether faults pile up beyond what the promises of liveness assume, so that only safety is judged
  * @param faults how many, at least
  * @param listeners in the large room
+ * @param settleS unless harsh, the time from the end of one failure until the next, in which its victims must be back
  */
-public record RandomScenario(long seed, boolean harsh, int faults, int listeners) {
+public record RandomScenario(long seed, boolean harsh, int faults, int listeners, double settleS) {
     public static final int USUAL_FAULTS = 4;
     public static final int USUAL_LISTENERS = 8;
+
+    /** Enough in the simulation, where a process starts in no time. */
+    public static final double USUAL_SETTLE_S = 3;
 
     private static final String SAFETY = """
             "lost_acks", "out_of_order", "duplicates", "wrong_room_or_bytes", "played_late", "fenced_frames", \
             "two_holders\"""";
 
     public static RandomScenario usual(long seed, boolean harsh) {
-        return new RandomScenario(seed, harsh, harsh ? 3 * USUAL_FAULTS : USUAL_FAULTS, USUAL_LISTENERS);
+        return new RandomScenario(
+                seed, harsh, harsh ? 3 * USUAL_FAULTS : USUAL_FAULTS, USUAL_LISTENERS, USUAL_SETTLE_S);
     }
 
     public String toToml() {
@@ -28,7 +33,8 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         int servers = dice.whole(2, 3);
         RandomFaults schedule = new RandomFaults(dice, cells);
         boolean split = harsh && dice.chance(0.4);
-        double runS = split ? schedule.split(faults) : harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults);
+        double runS =
+                split ? schedule.split(faults) : harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults, settleS);
         String turnS = split ? "[5, 20]" : harsh ? "[0.2, 3]" : "[1, 3]";
         return header(dice, cells, servers, runS) + rooms(dice, turnS) + links(dice) + schedule + limits();
     }

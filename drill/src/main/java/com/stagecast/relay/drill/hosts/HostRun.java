@@ -101,7 +101,6 @@ public final class HostRun implements Premises {
     }
 
     private HostLog play(HostRig rig, HostClock clock, Path out, Consumer<String> progress) throws IOException {
-        RealRig.warmUpFor(plan.listeners().getOrDefault(self.name(), 0L));
         // An old reading has drifted, however short its round trip was.
         director.runUntil(SET_CLOCK_NS - 5 * Timing.SECOND);
         clock.forget();

@@ -6,14 +6,11 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
-import com.stagecast.relay.drill.fuzz.RandomScenario;
-import com.stagecast.relay.drill.fuzz.Trial;
 import com.stagecast.relay.drill.rig.ClusterRig;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Readiness;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.rig.Usage;
-import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.sdk.Relay;
@@ -27,8 +24,6 @@ import java.util.concurrent.TimeUnit;
 
 /** What the rigs with real processes, sockets and disks have in common. */
 public abstract class RealRig extends ClusterRig {
-    private static final int COLD_LISTENERS = 400;
-
     private final ProcessFleet fleet;
     private final Director director;
     private final ApiClient api;
@@ -51,16 +46,6 @@ public abstract class RealRig extends ClusterRig {
         relay = new Relay(
                 parts.layout.doors(),
                 new Trust(RelayUrl.parse(parts.dir.relayUrl()).clusterKey()));
-    }
-
-    /**
-     * Has the clients' code compiled, by simulating a short show while the nodes start. A phone does one handshake, but
-     * a thread here does a thousand, and would fall behind if it had to interpret them.
-     */
-    public static void warmUpFor(long listeners) {
-        if (listeners > COLD_LISTENERS) {
-            Trial.run(Scenario.parse(new RandomScenario(1, false, 1, COLD_LISTENERS).toToml()));
-        }
     }
 
     protected final void add(SwarmShard shard) {
