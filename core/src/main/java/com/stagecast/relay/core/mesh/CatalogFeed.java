@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class CatalogFeed {
     private final CatalogCopy copy;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
     private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
+    private final NavigableMap<Long, Runnable> early = new TreeMap<>(); // overtook the entries up to their key
     private final Writer out = new Writer();
     private long pushedVersion;
     private long pushAtNs;
@@ -156,7 +159,12 @@ public final class CatalogFeed {
                     copy.sendPages(link, in.varint(), in.count());
                 }
             }
-            case ENTRIES -> onEntries(link, in);
+            case ENTRIES -> {
+                onEntries(link, in.raw(in.remaining()));
+                while (!early.isEmpty() && early.firstKey() <= catalog.version()) {
+                    early.pollFirstEntry().getValue().run();
+                }
+            }
             case PAGE -> {
                 if (Topology.follows(role, link.role())) {
                     copy.onPage(link, in);
@@ -194,15 +202,22 @@ public final class CatalogFeed {
         }
     }
 
-    private void onEntries(Link link, Reader in) {
+    private void onEntries(Link link, byte[] message) {
         boolean trusted = Topology.follows(role, link.role());
         if (!trusted && !takesSealed(link)) {
             return;
         }
+        Reader in = new Reader(message);
         long newest = in.varint();
         long version = in.varint();
         boolean endsBurst = in.bool();
         long before = catalog.version();
+        if (trusted && version > before) {
+            early.put(version, () -> onEntries(link, message));
+            if (early.size() > 2 * DATAGRAMS_PER_ASK) {
+                early.pollLastEntry();
+            }
+        }
         while (in.remaining() > 0) {
             byte[] bytes = in.bytes();
             byte[] seal = in.raw(SEAL_BYTES);

@@ -84,6 +84,20 @@ class MeshTest {
     }
 
     @Test
+    void spreadsThousandsOfEntriesAndAWholeCopyQuicklyThoughDatagramsOvertakeEachOther() {
+        world.setNetwork((_, _, _, arrive) -> arrive.accept(MS + world.random().nextLong(MS)));
+        createRooms(10_000);
+        world.runFor(SECOND);
+        NODES.forEach(this::assertCurrent);
+
+        createRooms(30_000);
+        world.runFor(3 * SECOND);
+        start(VOICE, Provision.of(clusterKey, VOICE));
+        world.runFor(SECOND);
+        assertCurrent(VOICE);
+    }
+
+    @Test
     void letsABrokerThatIsCutFromTheRegistryCatchUpFromABridge() {
         lost = (from, to) -> from.equals(address(REGISTRY)) && to.equals(address(BROKER));
         createRooms(3);
