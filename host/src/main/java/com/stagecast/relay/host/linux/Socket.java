@@ -13,6 +13,9 @@ public final class Socket implements AutoCloseable {
     private static final int SO_RCVBUFFORCE = 33;
     private static final int SO_MEMINFO = 55;
     private static final int MEMINFO_DROPS = 8;
+    private static final int IPPROTO_IP = 0;
+    private static final int IP_MTU_DISCOVER = 10;
+    private static final int IP_PMTUDISC_PROBE = 3;
     private static final int IPPROTO_IPV6 = 41;
     private static final int IPV6_V6ONLY = 26;
     private static final int VALUE_BYTES = 128;
@@ -37,6 +40,8 @@ public final class Socket implements AutoCloseable {
     public static Socket udp(Address local) throws IOException {
         Socket socket = open(local.isIpv4() ? SockAddr.INET : SockAddr.INET6, SOCK_DGRAM, "a UDP socket");
         try {
+            // Every datagram fits the smallest MTU of IPv6. One that is never fragmented needs no IP id, which is dear.
+            socket.set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
             if (!local.isIpv4()) {
                 socket.set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
             }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
@@ -32,6 +33,11 @@ final class FanOut {
     private final Counter deliveries;
     private final Counter datagrams;
     private final Counter beacons;
+    private final Address[] peers = new Address[Wave.CAPACITY];
+
+    @SuppressWarnings("unused") // keeps the compiler from dropping the loads that fetch the addresses
+    private int touched;
+
     private long stampUs;
     private long lagNs;
     private long lagAtNs;
@@ -108,9 +114,15 @@ final class FanOut {
         }
         stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
         int length = cipher.seal(roomKey, stampUs, body);
+        // A seat has left the cache since its last turn. In a loop this short, the misses of many seats overlap.
+        for (int i = 0; i < seats.size(); i++) {
+            Address peer = seats.get(i).session.peer();
+            peers[i] = peer;
+            touched += peer.port();
+        }
         for (int i = 0; i < seats.size(); i++) {
             RemoteSeat seat = seats.get(i);
-            env.send(seat.session.peer(), cipher.copyFor(seat.session.id(), seat.tagHigh, seat.tagLow), length);
+            env.send(peers[i], cipher.copyFor(seat.session.id(), seat.tagHigh, seat.tagLow), length);
         }
         deliveries.add((next - from) * seats.size());
         (next == from ? beacons : datagrams).add(seats.size());

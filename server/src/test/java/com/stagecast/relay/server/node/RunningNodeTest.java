@@ -1,0 +1,186 @@
+package com.stagecast.relay.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.Listener;
+import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.EdgeSettings;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.keys.SafeFiles;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes with real sockets and disks, which bind every address and advertise one that is not the usual source. */
+@Timeout(120)
+class RunningNodeTest {
+    @TempDir
+    Path folder;
+
+    private final List<RunningNode> running = new ArrayList<>();
+    private ClusterDir dir;
+
+    @BeforeEach
+    void describe() throws IOException {
+        InetAddress advertised = InetAddress.ofLiteral("127.0.0.77");
+        Layout layout = new Layout(FreePorts.forNodes(2), 10)
+                .add("one", advertised, "west", Lane.A, false, List.of(Role.values()))
+                .add("two", advertised, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER));
+        InetAddress any = InetAddress.ofLiteral("0.0.0.0");
+        dir = ClusterDir.create(
+                folder,
+                new ClusterFile(layout.nodes().stream()
+                        .map(node -> new NodeConfig(node, any, List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT))
+                        .toList()));
+    }
+
+    @AfterEach
+    void stop() {
+        running.forEach(RunningNode::close);
+        running.clear();
+    }
+
+    @Test
+    void carriesAudioAtItsAdvertisedAddressAndFindsItsRoomAfterARestart() throws Exception {
+        start("one", "two");
+        assertThat(call(token("", Claims.Access.ADMIN), new Write.CreateRoom("final")))
+                .isInstanceOf(Answer.Ok.class);
+        assertThat(call(token("", Claims.Access.ADMIN), new Write.GrantFloor("final", "SPEAKER")))
+                .isInstanceOf(Answer.Ok.class);
+        stop();
+        start("one", "two");
+
+        CompletableFuture<byte[]> heard = new CompletableFuture<>();
+        try (Speaker speaker =
+                        Speaker.connect(dir.relayUrl(), token("final", Claims.Access.SPEAKER), new SpeakerEvents() {});
+                Listener _ = Listener.join(
+                        dir.relayUrl(),
+                        token("final", Claims.Access.LISTENER),
+                        frame -> heard.complete(frame.payload()))) {
+            await(() -> {
+                speaker.send(new byte[] {1, 2, 3}, 20_000);
+                return heard.isDone();
+            });
+        }
+
+        assertThat(dir.relayUrl()).startsWith("stagecast://127.0.0.77:");
+        assertThat(heard.get()).containsExactly(1, 2, 3);
+        assertThat(probe("one", "/metrics"))
+                .contains("stagecast_udp_receive_buffer_bytes{", "reason=\"kernel_receive_buffer\",role=\"voice\"}");
+    }
+
+    @Test
+    void isLiveButNotReadyWithoutItsCluster() throws Exception {
+        running.add(RunningNode.start(dir, "two", Hooks.NONE));
+
+        assertThat(probe("two", "/livez")).isEqualTo("ok\n");
+        assertThat(probe("two", "/readyz")).contains("broker has no catalog yet");
+    }
+
+    @Test
+    void takesUpNewTokenKeysAndCertificatesWithoutARestart() throws Exception {
+        start("one", "two");
+        String old = token("", Claims.Access.ADMIN);
+
+        dir.rotateTokenKey();
+        dir.issueKeys(true);
+        String fresh = token("", Claims.Access.ADMIN);
+        await(() -> isAccepted(fresh));
+        assertThat(isAccepted(old)).isTrue();
+
+        dir.trustOnlyNewestTokenKey();
+        await(() -> !isAccepted(old));
+        assertThat(isAccepted(fresh)).isTrue();
+    }
+
+    @Test
+    void keepsServingWhenACertificateArrivesWithoutItsKey() throws Exception {
+        start("one", "two");
+
+        SafeFiles.writePublic(
+                dir.keys("one").certificateFile(),
+                Files.readString(dir.keys("two").certificateFile()));
+        await(() -> running.getFirst()
+                        .counters()
+                        .get("keys")
+                        .get("credentials_unusable")
+                        .value()
+                == 1);
+        assertThat(isAccepted(token("", Claims.Access.ADMIN))).isTrue();
+
+        SafeFiles.writeSecret(
+                dir.keys("one").tlsKeyFile(), Files.readString(dir.keys("two").tlsKeyFile()));
+        await(() -> running.getFirst()
+                        .counters()
+                        .get("keys")
+                        .get("credentials_unusable")
+                        .value()
+                == 0);
+        assertThat(isAccepted(token("", Claims.Access.ADMIN))).isTrue();
+    }
+
+    @Test
+    void refusesKeysThatWereIssuedForOtherRoles() throws IOException {
+        Files.writeString(dir.clusterFile(), Files.readString(dir.clusterFile()).replace("west", "east"));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> RunningNode.start(dir, "two", Hooks.NONE))
+                .withMessageContaining("stagecast keys issue");
+    }
+
+    private void start(String... names) throws Exception {
+        for (String name : names) {
+            running.add(RunningNode.start(dir, name, Hooks.NONE));
+        }
+        await(() -> running.stream().allMatch(node -> node.whyNotReady().isEmpty()));
+    }
+
+    private String token(String room, Claims.Access access) throws IOException {
+        long nowMs = System.currentTimeMillis();
+        return dir.minter().mint(new Claims(access.name(), room, access, nowMs, nowMs + 600_000));
+    }
+
+    private Answer<?> call(String token, Write<?> write) throws IOException {
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
+            return api.call(write);
+        }
+    }
+
+    private boolean isAccepted(String token) throws IOException {
+        return call(token, new Write.PutCell("west", 100)) instanceof Answer.Ok;
+    }
+
+    private String probe(String node, String path) throws IOException {
+        return LocalCluster.probe(dir.read().node(node), path);
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(20);
+        }
+    }
+}
