@@ -7,6 +7,7 @@ public final class Epoll implements AutoCloseable {
     public static final int CAPACITY = 256;
     private static final int EPOLL_CTL_ADD = 1;
     private static final int EPOLLIN = 1;
+    private static final int EPOLLET = 1 << 31;
 
     /** The kernel packs {@code epoll_event} on x86 alone. */
     private static final int DATA = Syscall.isX86() ? 4 : 8;
@@ -26,7 +27,16 @@ public final class Epoll implements AutoCloseable {
     }
 
     public void add(Socket socket) throws IOException {
-        request.bytes().putInt(0, EPOLLIN).putInt(DATA, socket.fd());
+        add(socket, EPOLLIN);
+    }
+
+    /** For a reader that always empties the socket. It spares the kernel a second look at each. */
+    public void addOncePerArrival(Socket socket) throws IOException {
+        add(socket, EPOLLIN | EPOLLET);
+    }
+
+    private void add(Socket socket, int when) throws IOException {
+        request.bytes().putInt(0, when).putInt(DATA, socket.fd());
         Syscall.check(
                 Syscall.EPOLL_CTL.call(fd, EPOLL_CTL_ADD, socket.fd(), request.address(), 0, 0), "watch a socket");
     }

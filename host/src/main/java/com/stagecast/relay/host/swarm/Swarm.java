@@ -215,7 +215,7 @@ public final class Swarm extends Loop {
     private Port openPort() throws IOException {
         Port port = new Port(Socket.udp(shared ? Address.ipv4(0, 0) : local), new Int2ObjectOpenHashMap<>(1));
         if (!shared) {
-            epoll.add(port.socket());
+            epoll.addOncePerArrival(port.socket());
         }
         portsByFd.put(port.socket().fd(), port);
         return port;
