@@ -49,9 +49,9 @@ final class HostRig extends RealRig implements Share {
     void open(Address ip) throws IOException {
         // Some cores are left to the kernel's share of the traffic, and half to any voice servers.
         int threads = !self.takes(Duty.LISTENERS)
-                ? 1
+                ? 0
                 : Math.max(1, self.takes(Duty.VOICE) ? self.cores() / 2 : self.cores() * 3 / 4);
-        for (int i = 1; i <= threads; i++) {
+        for (int i = 1; i <= threads + 1; i++) {
             add(new SwarmShard(Swarm.onPorts("clients-" + i, ip), this, SwarmShard.GHOSTS_ON_PORTS, this::steer));
         }
         injector().copyDisks();

@@ -49,6 +49,11 @@ final class Crew {
         });
     }
 
+    /** The crews that carry audiences, and the speakers of small rooms. */
+    static List<Crew> forAudiences(List<Crew> all) {
+        return all.subList(0, Math.max(1, all.size() - 1));
+    }
+
     /** One client's own link of a kind. */
     static LinkModel draw(Link link, RandomGenerator random) {
         return new LinkModel(

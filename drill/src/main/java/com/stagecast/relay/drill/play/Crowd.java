@@ -25,7 +25,7 @@ final class Crowd {
 
     Crowd(Stage stage, List<Crew> crews, Audit audit, Canaries canaries) {
         this.stage = stage;
-        this.crews = crews;
+        this.crews = Crew.forAudiences(crews);
         this.audit = audit;
         this.canaries = canaries;
     }

@@ -24,10 +24,11 @@ final class Rooms implements Audience {
     }
 
     void start() {
+        List<Crew> shared = Crew.forAudiences(crews);
         int dealt = 0;
         for (Venue venue : stage.programme.venues()) {
             if (directs(venue)) {
-                Crew crew = crews.get(dealt++ % crews.size());
+                Crew crew = venue.rank() == 0 ? crews.getLast() : shared.get(dealt++ % shared.size());
                 for (RoomPlan room : venue.rooms()) {
                     long leadNs = room.opensNs() == 0 ? Player.openingNs(stage.scenario) : Player.ROOM_LEAD_NS;
                     stage.at(room.opensNs() - leadNs, () -> control.inTurn(() -> open(venue, room, crew)));

@@ -26,7 +26,10 @@ public interface Rig extends Timer, AutoCloseable {
     /** Which of the scenario's clients this process plays. */
     Share share();
 
-    /** The threads that carry clients. The simulation has one, which is also the director. */
+    /**
+     * The threads that carry clients. The simulation has one, which is also the director. Of several, the last gets no
+     * audience: it is for the main speakers, whose frames everybody would miss if it fell behind.
+     */
     List<Shard> shards();
 
     /** Any thread. */

@@ -91,7 +91,7 @@ public final class LocalRig extends RealRig {
     static int shardsFor(Scenario scenario) {
         long listeners = ProcessFleet.listeners(scenario);
         int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-        return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most);
+        return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most) + 1;
     }
 
     private void addShards(Scenario scenario, Director director) throws IOException {
