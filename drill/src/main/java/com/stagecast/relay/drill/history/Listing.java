@@ -45,7 +45,9 @@ public final class Listing {
             return;
         }
         wrongSinceNs = Math.min(wrongSinceNs, nowNs);
-        boolean undisturbed = !moved && programme.faultyNs(0, nowNs) == 0;
+        // A newer assignment may be the listener's own, whose acknowledgement is still on its way.
+        boolean newer = read != null && read.generation() > told.generation();
+        boolean undisturbed = !moved && !newer && programme.faultyNs(0, nowNs) == 0;
         long wrongForNs = nowNs - wrongSinceNs - programme.faultyNs(wrongSinceNs, nowNs);
         if (!reported && (undisturbed || wrongForNs >= SETTLES_NS)) {
             reported = true;

@@ -43,6 +43,8 @@ class ListingTest {
     void catchesAMoveThatTheListenerWasNotToldOf() {
         listing.onRead(TOLD, false, LISTED, SECOND);
         listing.onRead(TOLD, false, new Assignment("west", 6, "voice-9"), 2 * SECOND);
+        assertThat(tally.counts).isEmpty();
+        listing.onRead(TOLD, false, new Assignment("west", 6, "voice-9"), 12 * SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);
     }
 

@@ -23,8 +23,8 @@ public final class LocalRig extends RealRig {
     private static final long READY_WITHIN_NS = 240 * Timing.SECOND;
     private static final long POLL_NS = 200 * Timing.MS;
 
-    /** Few enough that a thread can do all of their handshakes at once in well under a second. */
-    private static final int LISTENERS_PER_SHARD = 1000;
+    /** At 50 datagrams a second and up to 20 microseconds each, these leave a thread half of its time for handshakes. */
+    private static final int LISTENERS_PER_SHARD = 400;
 
     private LocalRig(Parts parts, Director director) throws IOException {
         super(parts, director);
