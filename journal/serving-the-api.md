@@ -10,6 +10,18 @@ with an empty command. No answer crosses between members, however long the page,
 the next repeat goes to the new one. Repeats are harmless because every write has a request id, given or drawn. Refusals
 are remembered too, or a repeat could apply a write whose caller had been told no.
 
+The simulation hid one cost. On real processes a call to a follower took 52 ms at the median and 105 ms at p99, whatever
+it did. A Ratis follower learns of a commit only with the next entry, and on an idle cluster the next entry was a lease.
+Ratis can log the commit index, but that doubles the syncs of every group all the time. So while a follower has callers
+waiting, the leader follows the last entry of each burst with an empty one. The same calls then took 7 to 8 ms, though
+that run also had more cores.
+
+Listing 100 of 100,000 rooms took 18 ms against 7 ms with 100 rooms: a stream over a `TreeMap`'s tail counts the whole
+tail before it starts. An iterator does not.
+
+The Java client at first asked another member every 0.7 s until one answered. In a run with 64 callers on cold, starved
+servers a call got no answer in 8 s, and each of those copies needs a TLS handshake of its own. The wait now doubles.
+
 Cells report nothing about listeners unasked. Pushing counts would cost the registry a message for each busy room and
 cell, and pushing presence one for each join, exactly during a stampede. A call that needs the cells asks them, and a
 presence cursor holds one place for each cell. The price is that webhooks carry no presence.

@@ -1,5 +1,6 @@
 package com.stagecast.relay.api;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.stagecast.relay.api.wire.Endpoint;
 import com.stagecast.relay.api.wire.Endpoints;
 import com.stagecast.relay.api.wire.ErrorBody;
@@ -104,6 +105,7 @@ public final class ApiClient implements Operations, AutoCloseable {
         final Request<A> request;
         final Endpoint endpoint;
         final CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
+final AtomicInteger unanswered = new AtomicInteger();
         volatile Answer<A> lastFailure = new Answer.Failed<>(Problem.UNAVAILABLE, "no member of the registry answered");
 
         Call(String requestId, Request<A> request) {
@@ -116,13 +118,15 @@ public final class ApiClient implements Operations, AutoCloseable {
             if (answer.isDone()) {
                 return;
             }
-            CompletableFuture<Boolean> moveOn = new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, TRY_NEXT_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+            // Doubling, since if every member is slow, more copies and their new connections would only slow them more.
+long patienceMs = TRY_NEXT_AFTER.toMillis() << unanswered.getAndIncrement();
+CompletableFuture<Boolean> moveOn = new CompletableFuture<Boolean>().completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
             moveOn.thenRun(() -> attempt((member + 1) % members.size()));
             http.sendAsync(encode(members.get(member)), HttpResponse.BodyHandlers.ofByteArray())
                     .thenApply(this::decode)
                     .exceptionally(failure -> unavailable(members.get(member) + ": " + describe(failure)))
                     .thenAccept(result -> {
+unanswered.decrementAndGet();
                         if (result instanceof Answer.Failed<A> failed
                                 && failed.problem().isRetryable()) {
                             lastFailure = result;

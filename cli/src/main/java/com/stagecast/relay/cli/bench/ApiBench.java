@@ -73,7 +73,9 @@ public final class ApiBench implements Callable<Integer> {
                 cluster.start(node, Jvm.LOADED.owned());
             }
             cluster.awaitReady(Duration.ofMinutes(2));
-            time(api, 20 * calls, BULK_CALLERS, _ -> new Read.ListRooms("", 1)); // for the JIT
+            for (int callers = 1; callers <= BULK_CALLERS; callers *= 2) { // for the JIT, and to open connections
+ time(api, 100 * callers, callers, _ -> new Read.ListRooms("", 1));
+}
             int open = 0;
             for (int rooms : sizes) {
                 int first = open;

@@ -29,7 +29,7 @@ final class Calls {
     private static final long OFFER_AGAIN_NS = 200 * Timing.MS;
     private static final long CHECK_INTERVAL_NS = 20 * Timing.MS;
     private static final long READ_TIMEOUT_NS = 2 * Timing.SECOND;
-    private static final long WRITE_TIMEOUT_NS = Preflight.MAX_HOLD_NS + 2 * Timing.SECOND;
+    static final long WRITE_TIMEOUT_NS = Preflight.MAX_HOLD_NS + 2 * Timing.SECOND;
 
     private final Env env;
     private final Fences fences;

@@ -31,6 +31,7 @@ final class Proposer {
     private final Set<Command> inFlight = new LinkedHashSet<>();
     private int entriesInFlight;
     private long submitAtNs;
+private long announceUntilNs;
 
     Proposer(NodeContext context, Catalog catalog, ReplicatedLog log) {
         this.context = context;
@@ -45,6 +46,14 @@ final class Proposer {
         } else if (!inFlight.contains(command)) {
             waiting.add(command);
         }
+    }
+
+    /**
+     * A follower is waiting to apply something. It would hear of the commit only with the next entry or heartbeat, so
+     * for as long as it may wait, the last entry of each burst is followed by an empty one.
+     */
+    void announceCommits() {
+        announceUntilNs = context.env().nowNs() + Calls.WRITE_TIMEOUT_NS;
     }
 
     long onTick(long now) {
@@ -77,6 +86,9 @@ final class Proposer {
         log.submit(Command.toLogEntry(batch), _ -> {
             entriesInFlight--;
             batch.forEach(inFlight::remove);
+            if (entriesInFlight == 0 && waiting.isEmpty() && context.env().nowNs() < announceUntilNs) {
+                log.submit(Command.toLogEntry(List.of()), _ -> {});
+            }
         });
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry;
 
+import java.util.Iterator;
+import java.util.ArrayList;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
@@ -65,13 +67,13 @@ final class Reads {
     }
 
     private Read.RoomPage rooms(String after, int limit) {
-        List<RoomInfo> page = state.catalog().rooms().tailMap(after, false).values().stream()
-                .limit(limit)
-                .map(RoomInfo::of)
-                .toList();
-        boolean more = !page.isEmpty()
-                && state.catalog().rooms().higherKey(page.getLast().name()) != null;
-        return new Read.RoomPage(page, more ? page.getLast().name() : "");
+        // Not a stream, which would count the whole tail first.
+        Iterator<Room> rest = state.catalog().rooms().tailMap(after, false).values().iterator();
+        List<RoomInfo> page = new ArrayList<>();
+        while (page.size() < limit && rest.hasNext()) {
+            page.add(RoomInfo.of(rest.next()));
+        }
+        return new Read.RoomPage(page, rest.hasNext() ? page.getLast().name() : "");
     }
 
     private Room room(String name) {

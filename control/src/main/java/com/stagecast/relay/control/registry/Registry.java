@@ -173,6 +173,7 @@ public final class Registry implements Machine, Operations {
             throw new MalformedException("only members propose, and only for their callers");
         }
         if (leading) {
+            proposer.announceCommits();
             preflight.admit(command);
         }
     }

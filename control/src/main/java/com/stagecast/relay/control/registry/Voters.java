@@ -41,7 +41,7 @@ final class Voters {
         this.startedNs = env.nowNs();
     }
 
-    /** Says whether it was news. */
+    /** Says whether it may move a barrier, which a cell that claims ever more cannot keep doing. */
     boolean onProgress(Link roomServer, FenceMessage.Progress progress) {
         Node bridge = catalog.node(progress.bridge());
         if (bridge == null || !bridge.has(Role.BRIDGE) || !bridge.cell().equals(roomServer.cell())) {
@@ -50,7 +50,7 @@ final class Voters {
         }
         long before = version(bridge.name());
         reports.put(bridge.name(), new Report(Math.max(before, progress.version()), env.nowNs()));
-        return progress.version() > before;
+        return progress.version() > before && before < catalog.version();
     }
 
     /** From now on the cells can grant a broker of this lane no lease with a version below this. */

@@ -137,11 +137,32 @@ class CellSurveyTest {
     @Test
     void takesNoCellsWordAboutAnothersNodes() {
         west.servers.add(new CellRecords.Server("node-7", 99, Vitals.UNKNOWN));
-        west.mesh.links(Role.REGISTRY).getFirst().send(new FenceMessage.Progress("node-6", 99).write(new Writer()));
+        west.report("node-6");
 
         List<ClusterInfo.NodeInfo> nodes = ok(new Read.GetCluster()).nodes().subList(5, 7);
 
         assertThat(nodes).allMatch(node -> node.health() == ClusterInfo.Health.DOWN && node.listeners() == 0);
+    }
+
+    @Test
+    void movesACellsVoteFromASilentBridgeToOneThatReports() {
+        ok(new Write.PutNode(node(8, Role.BRIDGE, "west", Lane.A)));
+        ok(new Write.PutNode(node(9, Role.BRIDGE, "east", Lane.A)));
+
+        report(SECOND, "node-6", "node-9");
+        assertThat(registry.catalog().voters(Lane.A)).containsExactly("node-6", "node-8");
+        report(9 * SECOND, "node-9");
+        assertThat(registry.catalog().voters(Lane.A)).containsExactly("node-6", "node-8");
+        report(2 * SECOND, "node-9");
+        assertThat(registry.catalog().voters(Lane.A)).containsExactly("node-9", "node-8");
+    }
+
+    private void report(long forNs, String... eastBridges) {
+        for (long left = forNs; left > 0; left -= SECOND / 5) {
+            west.report("node-8");
+            List.of(eastBridges).forEach(east::report);
+            world.runFor(SECOND / 5);
+        }
     }
 
     private <A> A ok(Request<A> request) {
@@ -181,6 +202,10 @@ class CellSurveyTest {
             NodeContext context = context(node);
             mesh = ((SimProcess) context.env()).run(new Mesh(context, Role.DIRECTORY));
             uplink = new Uplink(context, mesh, this);
+        }
+
+        void report(String bridge) {
+            mesh.links(Role.REGISTRY).getFirst().send(new FenceMessage.Progress(bridge, mesh.catalog().version()).write(new Writer()));
         }
 
         void seat(String participant, long generation, String server) {

@@ -135,6 +135,21 @@ class BrokerReplacementTest {
         assertThat(stage.await(_ -> true)).isLessThan(8 * SECOND);
     }
 
+    @Test
+    void sharesALanesSlotsOutAgainOnceABrokerHasBeenBackForAWhile() {
+        Stage pool = new Stage(4, 3);
+        pool.kill("broker-a1");
+        pool.kill("broker-a3");
+        pool.world.runFor(4 * SECOND);
+        pool.start("broker-a1");
+
+        pool.world.runFor(25 * SECOND);
+        assertThat(pool.slot(Lane.A).broker()).isEqualTo("broker-a2");
+        pool.world.runFor(7 * SECOND);
+        assertThat(pool.slot(Lane.A).broker()).isEqualTo("broker-a1");
+        assertThat(pool.longestGapNs("cell-1")).isLessThan(100 * MS);
+    }
+
     private void flap(String broker, int times) {
         for (int i = 0; i < times; i++) {
             stage.pause(broker);
