@@ -1,6 +1,5 @@
 package com.stagecast.relay.api;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.stagecast.relay.api.wire.Endpoint;
 import com.stagecast.relay.api.wire.Endpoints;
 import com.stagecast.relay.api.wire.ErrorBody;
@@ -29,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -105,7 +105,7 @@ public final class ApiClient implements Operations, AutoCloseable {
         final Request<A> request;
         final Endpoint endpoint;
         final CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
-final AtomicInteger unanswered = new AtomicInteger();
+        final AtomicInteger unanswered = new AtomicInteger();
         volatile Answer<A> lastFailure = new Answer.Failed<>(Problem.UNAVAILABLE, "no member of the registry answered");
 
         Call(String requestId, Request<A> request) {
@@ -119,14 +119,15 @@ final AtomicInteger unanswered = new AtomicInteger();
                 return;
             }
             // Doubling, since if every member is slow, more copies and their new connections would only slow them more.
-long patienceMs = TRY_NEXT_AFTER.toMillis() << unanswered.getAndIncrement();
-CompletableFuture<Boolean> moveOn = new CompletableFuture<Boolean>().completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
+            long patienceMs = TRY_NEXT_AFTER.toMillis() << unanswered.getAndIncrement();
+            CompletableFuture<Boolean> moveOn =
+                    new CompletableFuture<Boolean>().completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
             moveOn.thenRun(() -> attempt((member + 1) % members.size()));
             http.sendAsync(encode(members.get(member)), HttpResponse.BodyHandlers.ofByteArray())
                     .thenApply(this::decode)
                     .exceptionally(failure -> unavailable(members.get(member) + ": " + describe(failure)))
                     .thenAccept(result -> {
-unanswered.decrementAndGet();
+                        unanswered.decrementAndGet();
                         if (result instanceof Answer.Failed<A> failed
                                 && failed.problem().isRetryable()) {
                             lastFailure = result;

@@ -74,8 +74,8 @@ public final class ApiBench implements Callable<Integer> {
             }
             cluster.awaitReady(Duration.ofMinutes(2));
             for (int callers = 1; callers <= BULK_CALLERS; callers *= 2) { // for the JIT, and to open connections
- time(api, 100 * callers, callers, _ -> new Read.ListRooms("", 1));
-}
+                time(api, 100 * callers, callers, _ -> new Read.ListRooms("", 1));
+            }
             int open = 0;
             for (int rooms : sizes) {
                 int first = open;

@@ -31,7 +31,7 @@ final class Proposer {
     private final Set<Command> inFlight = new LinkedHashSet<>();
     private int entriesInFlight;
     private long submitAtNs;
-private long announceUntilNs;
+    private long announceUntilNs;
 
     Proposer(NodeContext context, Catalog catalog, ReplicatedLog log) {
         this.context = context;

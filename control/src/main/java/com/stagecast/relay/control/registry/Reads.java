@@ -1,7 +1,5 @@
 package com.stagecast.relay.control.registry;
 
-import java.util.Iterator;
-import java.util.ArrayList;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
@@ -12,7 +10,9 @@ import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -68,7 +68,8 @@ final class Reads {
 
     private Read.RoomPage rooms(String after, int limit) {
         // Not a stream, which would count the whole tail first.
-        Iterator<Room> rest = state.catalog().rooms().tailMap(after, false).values().iterator();
+        Iterator<Room> rest =
+                state.catalog().rooms().tailMap(after, false).values().iterator();
         List<RoomInfo> page = new ArrayList<>();
         while (page.size() < limit && rest.hasNext()) {
             page.add(RoomInfo.of(rest.next()));

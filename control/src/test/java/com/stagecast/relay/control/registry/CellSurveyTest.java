@@ -205,7 +205,9 @@ class CellSurveyTest {
         }
 
         void report(String bridge) {
-            mesh.links(Role.REGISTRY).getFirst().send(new FenceMessage.Progress(bridge, mesh.catalog().version()).write(new Writer()));
+            mesh.links(Role.REGISTRY)
+                    .getFirst()
+                    .send(new FenceMessage.Progress(bridge, mesh.catalog().version()).write(new Writer()));
         }
 
         void seat(String participant, long generation, String server) {

@@ -31,7 +31,8 @@ class BackendTest {
         stage.kill(stage.leader());
         stage.world.runFor(2 * SECOND);
 
-        assertThat(ask(stage.leader(), "to bob", new Write.GrantFloor(ROOM, "bob"))).isEqualTo(first);
+        assertThat(ask(stage.leader(), "to bob", new Write.GrantFloor(ROOM, "bob")))
+                .isEqualTo(first);
         assertThat(stage.cluster.ok(new Read.ListEvents(ROOM, 0, 10)).events())
                 .extracting(Event::participant)
                 .containsExactly("", "ann", "bob", "cat");
@@ -43,7 +44,9 @@ class BackendTest {
         stage.isolate(leader);
 
         assertThat(ask(leader, "", new Read.GetRoom(ROOM)))
-                .isInstanceOfSatisfying(Answer.Failed.class, failed -> assertThat(failed.problem()).isEqualTo(Problem.UNAVAILABLE));
+                .isInstanceOfSatisfying(
+                        Answer.Failed.class,
+                        failed -> assertThat(failed.problem()).isEqualTo(Problem.UNAVAILABLE));
     }
 
     @Test
@@ -69,14 +72,20 @@ class BackendTest {
         stage.world.runFor(2 * SECOND);
 
         Map<String, Read.Presence> roster = new HashMap<>();
-        for (Read.Presence event : stage.cluster.ok(new Read.ListPresence(ROOM, cursor)).events()) {
+        for (Read.Presence event :
+                stage.cluster.ok(new Read.ListPresence(ROOM, cursor)).events()) {
             roster.merge(event.participant(), event, (old, next) -> next.generation() >= old.generation() ? next : old);
         }
 
         assertThat(roster.get("eve").present()).isTrue();
         assertThat(roster.get("eve").cell()).isEqualTo("cell-2");
         assertThat(roster.get("dan").present()).isFalse();
-        assertThat(stage.cluster.ok(new Read.Diagnose(ROOM, "dan")).findings().getLast().detail()).startsWith("Removed");
+        assertThat(stage.cluster
+                        .ok(new Read.Diagnose(ROOM, "dan"))
+                        .findings()
+                        .getLast()
+                        .detail())
+                .startsWith("Removed");
     }
 
     @Test

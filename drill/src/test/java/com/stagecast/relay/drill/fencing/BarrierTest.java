@@ -192,6 +192,16 @@ class BarrierTest {
         assertThat(stage.grant("cat")).isLessThan(500 * MS);
     }
 
+    @Test
+    void usesNoLeaseThatCarriesAFenceWhichTheBrokerHasNotSeen() {
+        stage.starve("broker-a1");
+        stage.deafen("ann");
+
+        stage.grant("bob");
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+    }
+
     private void assertPending(String speaker) {
         assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, speaker)))
                 .isInstanceOfSatisfying(

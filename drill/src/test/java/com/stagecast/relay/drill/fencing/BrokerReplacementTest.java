@@ -150,6 +150,16 @@ class BrokerReplacementTest {
         assertThat(pool.longestGapNs("cell-1")).isLessThan(100 * MS);
     }
 
+    @Test
+    void forwardsNothingFromASlotThatItHasLost() {
+        stage.deafen("ann"); // so that she goes on sending to it
+
+        stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 1000));
+        stage.world.runFor(100 * MS);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+    }
+
     private void flap(String broker, int times) {
         for (int i = 0; i < times; i++) {
             stage.pause(broker);

@@ -48,6 +48,9 @@ final class Stage {
 
     private static final long FRAME_NS = 20 * MS;
 
+    /** Pings and leases are shorter than this, and a catalog entry is longer. */
+    private static final int SHORT_BYTES = 60;
+
     final SimCluster cluster;
     final World world;
     final List<Played> played = new ArrayList<>();
@@ -58,6 +61,7 @@ final class Stage {
     private final Set<String> hushed = new HashSet<>();
     private final Map<Address, String> nodeNames = new HashMap<>();
     private Set<String> island = Set.of();
+    private String starved = "nobody";
     private int calls;
 
     record Played(long atNs, String listener, String speaker, Frame frame) {}
@@ -70,9 +74,10 @@ final class Stage {
         cluster = SimCluster.start(Scale.of(cells, 2, 100), seed);
         world = cluster.world();
         nodes().forEach(node -> nodeNames.put(node.addressOf(node.roles().getFirst()), node.name()));
-        world.setNetwork((from, to, _, arriveAfterNs) -> {
+        world.setNetwork((from, to, datagram, arriveAfterNs) -> {
             String receiver = nameOf(to);
-            if (island.contains(nameOf(from)) == island.contains(receiver) && !deaf.contains(receiver)) {
+            boolean tooLong = receiver.equals(starved) && nodeNames.containsKey(from) && datagram.length > SHORT_BYTES;
+            if (island.contains(nameOf(from)) == island.contains(receiver) && !deaf.contains(receiver) && !tooLong) {
                 arriveAfterNs.accept(MS / 10 + delaysTo.getOrDefault(receiver, 0L));
             }
         });
@@ -115,6 +120,18 @@ final class Stage {
     /** Nothing reaches it any more, while what it sends still arrives. */
     void deafen(String name) {
         deaf.add(name);
+    }
+
+    /** It keeps its links and gets its leases, but no more of the catalog. */
+    void starve(String node) {
+        starved = node;
+    }
+
+    /** How many frames a broker admits in the next second. */
+    long admittedInASecond(String broker) {
+        long before = cluster.node(broker).counter("frames_admitted_total");
+        world.runFor(SECOND);
+        return cluster.node(broker).counter("frames_admitted_total") - before;
     }
 
     void delay(String receiver, long delayNs) {
