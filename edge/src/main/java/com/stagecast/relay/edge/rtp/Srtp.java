@@ -12,49 +12,52 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One direction of SRTP, with AES-GCM (RFC 7714) or with AES-CM and HMAC-SHA1 (RFC 3711). The packet index is the nonce,
- * so the caller must never seal two packets under one index.
- */
+/** One direction of SRTP. The packet index is the nonce, so no two packets may be sealed under one index. */
 public final class Srtp {
-    private static final int GCM_TAG_BYTES = 16;
-    private static final int HMAC_TAG_BYTES = 10;
     private static final int SSRC_OFFSET = 8;
     private static final int LABEL_CIPHER = 0;
     private static final int LABEL_AUTH = 1;
     private static final int LABEL_SALT = 2;
 
-    private final Cipher cipher;
     private final SecretKeySpec key;
     private final byte[] salt;
-    private final @Nullable Mac hmac;
+    private final byte[] nonce;
+    private final Transform transform;
+    private long sealedIndex = -1;
+
+    /** A profile's cryptography, under the nonce as it stands. */
+    private interface Transform {
+        int tagBytes();
+
+        void seal(byte[] packet, int headerBytes, byte[] payload, long index) throws GeneralSecurityException;
+
+        byte[] open(byte[] packet, int headerBytes, int length, long index) throws GeneralSecurityException;
+    }
 
     public Srtp(SrtpKey master) {
         try {
-            boolean gcm = master.profile() == SrtpKey.Profile.AES_128_GCM;
-            cipher = Cipher.getInstance(gcm ? "AES/GCM/NoPadding" : "AES/CTR/NoPadding");
             key = new SecretKeySpec(derive(master, LABEL_CIPHER, SrtpKey.KEY_BYTES), "AES");
             salt = derive(master, LABEL_SALT, master.salt().length);
-            hmac = gcm ? null : Mac.getInstance("HmacSHA1");
-            if (hmac != null) {
-                hmac.init(new SecretKeySpec(derive(master, LABEL_AUTH, 20), "HmacSHA1"));
-            }
+            nonce = new byte[salt.length];
+            transform = switch (master.profile()) {
+                case AES_128_GCM -> new Gcm();
+                case AES_128_CM_SHA1_80 -> new CounterMode(derive(master, LABEL_AUTH, 20));
+            };
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has AES and HMAC-SHA1", e);
         }
     }
 
-    /** Adds the encrypted payload and its tag to a packet that so far holds its header. */
+    /** Adds the encrypted payload and its tag to a packet that so far holds its header. Indexes must rise. */
     public void seal(Writer packet, byte[] payload, long index) {
+        if (index <= sealedIndex) {
+            throw new IllegalArgumentException("SRTP index " + index + " is not above " + sealedIndex);
+        }
+        sealedIndex = index;
         try {
-            int headerBytes = packet.length();
-            packet.reserve(payload.length + tagBytes());
-            byte[] bytes = packet.array();
-            start(Cipher.ENCRYPT_MODE, bytes, headerBytes, index);
-            int end = headerBytes + cipher.doFinal(payload, 0, payload.length, bytes, headerBytes);
-            if (hmac != null) {
-                System.arraycopy(tag(hmac, bytes, end, index), 0, bytes, end, HMAC_TAG_BYTES);
-            }
+            int headerBytes = packet.reserve(payload.length + transform.tagBytes());
+            setNonce(packet.array(), index);
+            transform.seal(packet.array(), headerBytes, payload, index);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot seal SRTP packet " + index, e);
         }
@@ -62,16 +65,12 @@ public final class Srtp {
 
     /** What follows the header, in the clear, or null if the packet is not authentic. */
     public byte @Nullable [] open(byte[] packet, int headerBytes, int length, long index) {
-        int tagStart = length - tagBytes();
-        if (tagStart < headerBytes
-                || (hmac != null
-                        && !MessageDigest.isEqual(
-                                tag(hmac, packet, tagStart, index), Arrays.copyOfRange(packet, tagStart, length)))) {
+        if (length < headerBytes + transform.tagBytes()) {
             return null;
         }
         try {
-            start(Cipher.DECRYPT_MODE, packet, headerBytes, index);
-            return cipher.doFinal(packet, headerBytes, (hmac == null ? length : tagStart) - headerBytes);
+            setNonce(packet, index);
+            return transform.open(packet, headerBytes, length, index);
         } catch (AEADBadTagException e) {
             return null;
         } catch (GeneralSecurityException e) {
@@ -79,33 +78,15 @@ public final class Srtp {
         }
     }
 
-    private int tagBytes() {
-        return hmac == null ? GCM_TAG_BYTES : HMAC_TAG_BYTES;
-    }
-
     /** In both profiles the nonce is the salt, with the SSRC and the 48-bit index mixed into its last ten bytes. */
-    private void start(int mode, byte[] packet, int headerBytes, long index) throws GeneralSecurityException {
-        byte[] nonce = Arrays.copyOf(salt, hmac == null ? salt.length : 16);
+    private void setNonce(byte[] packet, long index) {
+        System.arraycopy(salt, 0, nonce, 0, salt.length);
         for (int i = 0; i < 4; i++) {
             nonce[salt.length - 10 + i] ^= packet[SSRC_OFFSET + i];
         }
         for (int i = 0; i < 6; i++) {
             nonce[salt.length - 1 - i] ^= (byte) (index >>> (8 * i));
         }
-        if (hmac == null) {
-            cipher.init(mode, key, new GCMParameterSpec(8 * GCM_TAG_BYTES, nonce));
-            cipher.updateAAD(packet, 0, headerBytes);
-        } else {
-            cipher.init(mode, key, new IvParameterSpec(nonce));
-        }
-    }
-
-    private static byte[] tag(Mac hmac, byte[] packet, int length, long index) {
-        hmac.update(packet, 0, length);
-        for (int shift = 40; shift >= 16; shift -= 8) {
-            hmac.update((byte) (index >>> shift));
-        }
-        return Arrays.copyOf(hmac.doFinal(), HMAC_TAG_BYTES);
     }
 
     private static byte[] derive(SrtpKey master, int label, int length) throws GeneralSecurityException {
@@ -114,5 +95,73 @@ public final class Srtp {
         Cipher stream = Cipher.getInstance("AES/CTR/NoPadding");
         stream.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(master.key(), "AES"), new IvParameterSpec(counter));
         return stream.doFinal(new byte[length]);
+    }
+
+    /** RFC 7714. */
+    private final class Gcm implements Transform {
+        private final GcmSealer sealer = new GcmSealer(key);
+        private final Cipher opener = Cipher.getInstance("AES/GCM/NoPadding");
+
+        Gcm() throws GeneralSecurityException {}
+
+        @Override
+        public int tagBytes() {
+            return GcmSealer.TAG_BYTES;
+        }
+
+        @Override
+        public void seal(byte[] packet, int headerBytes, byte[] payload, long index) throws GeneralSecurityException {
+            sealer.seal(nonce, packet, headerBytes, payload);
+        }
+
+        @Override
+        public byte[] open(byte[] packet, int headerBytes, int length, long index) throws GeneralSecurityException {
+            opener.init(Cipher.DECRYPT_MODE, key, new GCMParameterSpec(8 * tagBytes(), nonce));
+            opener.updateAAD(packet, 0, headerBytes);
+            return opener.doFinal(packet, headerBytes, length - headerBytes);
+        }
+    }
+
+    /** RFC 3711. */
+    private final class CounterMode implements Transform {
+        private final Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+        private final Mac hmac = Mac.getInstance("HmacSHA1");
+
+        CounterMode(byte[] authKey) throws GeneralSecurityException {
+            hmac.init(new SecretKeySpec(authKey, "HmacSHA1"));
+        }
+
+        @Override
+        public int tagBytes() {
+            return 10;
+        }
+
+        @Override
+        public void seal(byte[] packet, int headerBytes, byte[] payload, long index) throws GeneralSecurityException {
+            int end = headerBytes + start().doFinal(payload, 0, payload.length, packet, headerBytes);
+            System.arraycopy(tag(packet, end, index), 0, packet, end, tagBytes());
+        }
+
+        @Override
+        public byte[] open(byte[] packet, int headerBytes, int length, long index) throws GeneralSecurityException {
+            int end = length - tagBytes();
+            if (!MessageDigest.isEqual(tag(packet, end, index), Arrays.copyOfRange(packet, end, length))) {
+                throw new AEADBadTagException();
+            }
+            return start().doFinal(packet, headerBytes, end - headerBytes);
+        }
+
+        private Cipher start() throws GeneralSecurityException {
+            cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(Arrays.copyOf(nonce, 16)));
+            return cipher;
+        }
+
+        private byte[] tag(byte[] packet, int length, long index) {
+            hmac.update(packet, 0, length);
+            for (int shift = 40; shift >= 16; shift -= 8) {
+                hmac.update((byte) (index >>> shift));
+            }
+            return Arrays.copyOf(hmac.doFinal(), tagBytes());
+        }
     }
 }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.rtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.edge.rtp.SrtpKey.Profile;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -45,6 +46,28 @@ class SrtpTest {
         assertThat(receiver.open(packet, RtpHeader.BYTES, at, index)).isNull();
         packet[at] ^= 1;
         assertThat(receiver.open(packet, RtpHeader.BYTES, packet.length, index)).isNull();
+    }
+
+    @Property(seed = "1", tries = 2000)
+    void theJdksGcmOpensWhatOursSealsAtAnyLength(
+            @ForAll @Size(16) byte[] secret,
+            @ForAll @Size(min = 12, max = 50) byte[] header,
+            @ForAll @Size(max = 1100) byte[] payload) {
+        SrtpKey key = new SrtpKey(Profile.AES_128_GCM, secret, new byte[12]);
+        Writer packet = new Writer().raw(header);
+        new Srtp(key).seal(packet, payload, 7);
+
+        assertThat(new Srtp(key).open(packet.array(), header.length, packet.length(), 7))
+                .isEqualTo(payload);
+    }
+
+    @Test
+    void refusesToSealUnderAnIndexAgain() {
+        Srtp srtp = new Srtp(key(Profile.AES_128_GCM));
+        srtp.seal(new Writer().raw(HEADER), PAYLOAD, 7);
+
+        assertThatThrownBy(() -> srtp.seal(new Writer().raw(HEADER), PAYLOAD, 7))
+                .hasMessageContaining("index 7");
     }
 
     @Property(seed = "1", tries = 5000)
