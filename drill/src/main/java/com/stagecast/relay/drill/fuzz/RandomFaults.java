@@ -2,7 +2,7 @@ package com.stagecast.relay.drill.fuzz;
 
 import static com.stagecast.relay.drill.fuzz.Dice.text;
 
-/** The fault tables of a {@link RandomScenario}. */
+/** The faults and events of a {@link RandomScenario}. */
 final class RandomFaults {
     /** By when the audience is seated and has its standbys. */
     static final int FILLED_S = 3;
@@ -10,12 +10,14 @@ final class RandomFaults {
     /** Long enough to outlast a lease, a barrier and the successor's first frames. */
     private static final double LONGEST_S = 4;
 
+    private static final int MOST_CELLS_ADDED = 2;
     private static final String[] PROCESS = {"crash", "vanish", "pause"};
 
     private final Dice dice;
     private final int cells;
     private final StringBuilder tables = new StringBuilder();
     private int count;
+    private int cellsAdded;
     private boolean diskSpoilt;
 
     RandomFaults(Dice dice, int cells) {
@@ -38,6 +40,9 @@ final class RandomFaults {
             } else if (cells > 2 && dice.chance(0.1)) {
                 forS = dice.anySize(0.5, 6);
                 cell(atS, forS);
+            } else if (dice.chance(0.15)) {
+                forS = dice.between(1, 3);
+                change(atS, forS);
             } else {
                 double controlAtS = Math.max(FILLED_S, atS + dice.between(-0.5, 0.5));
                 path(atS, forS);
@@ -56,7 +61,8 @@ final class RandomFaults {
         while (count < faults) {
             atS += dice.anySize(0.02, 2);
             double forS = dice.anySize(0.1, 3);
-            switch (dice.whole(1, 13)) {
+            switch (dice.whole(1, 14)) {
+                case 14 -> change(atS, forS);
                 case 11, 12, 13 -> partition(atS, dice.between(1.5, LONGEST_S));
                 case 1 -> cell(atS, forS);
                 case 2 ->
@@ -75,6 +81,9 @@ final class RandomFaults {
         double atS = FILLED_S;
         while (count < faults / 2) {
             double forS = dice.between(2, LONGEST_S);
+            if (dice.chance(0.3)) {
+                addCell(Math.max(1, atS + dice.between(-1.5, 0.5)));
+            }
             partition(atS, forS);
             atS += dice.chance(0.3) ? dice.between(0.1, 1) : forS + dice.between(0.5, 1.5);
         }
@@ -109,6 +118,31 @@ final class RandomFaults {
         if (dice.chance(0.5)) {
             add(atS + dice.between(0, 1), dice.between(0.05, 0.3), "bridge", dice.oneOf("all", "random"), "crash");
         }
+    }
+
+    /** What operators and audiences do on purpose. */
+    private void change(double atS, double forS) {
+        switch (dice.whole(1, 4)) {
+            case 1 -> addCell(atS);
+            case 2 ->
+                event(
+                        atS,
+                        "rejoin",
+                        "cell = %d\nreplace_servers = %s\n".formatted(dice.whole(1, cells), dice.oneOf("0", "0.4")));
+            case 3 -> event(atS, "move", "from = \"match\"\nroom = \"side\"\nshare = 0.25\n");
+            default -> add(atS, forS, "cell", "random", "flood");
+        }
+    }
+
+    /** The new cell gets a vote on leases, which changes what it takes to block a majority. */
+    private void addCell(double atS) {
+        if (cellsAdded++ < MOST_CELLS_ADDED) {
+            event(atS, "add_cell", "");
+        }
+    }
+
+    private void event(double atS, String verb, String keys) {
+        tables.append("[[events]]\nat_s = %s\ndo = \"%s\"\n%s\n".formatted(text(atS), verb, keys));
     }
 
     private void cell(double atS, double forS) {

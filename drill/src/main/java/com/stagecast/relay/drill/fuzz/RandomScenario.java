@@ -89,6 +89,14 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                 listeners = 2
                 talk = "friend"
 
+                [[rooms]]
+                id = "brief"
+                listeners = 2
+                talk = "friend"
+                room_life_s = [3, 8]
+                stay_s = [1, 6]
+                same_name_race = 0.5
+
                 [talk.caster]
                 silence = "%s"
                 spurt_s = [0.5, 3]
