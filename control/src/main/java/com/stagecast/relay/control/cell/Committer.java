@@ -3,6 +3,7 @@ package com.stagecast.relay.control.cell;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,8 +11,8 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Puts many commands into each entry of the log. It waits for no timer: what gathers while earlier entries are being
- * synced makes the next one, so a lone join commits at once and a stampede in large entries.
+ * Puts many commands into each entry of the log. A lone join commits at once; what gathers in the moment after it makes
+ * the next entry, so a stampede commits in large ones.
  */
 final class Committer {
     /** Enough to keep the log busy while the members apply what came before. */
@@ -23,10 +24,17 @@ final class Committer {
     /** The whole windows of 64 voice servers, and as many reads again. */
     private static final int MAX_QUEUED = 2048;
 
+    /** An entry costs the group milliseconds of CPU however small it is, which a trickle of joins must not multiply. */
+    private static final long PACE_NS = 25 * Timing.MS;
+
+    /** This many commands are worth an entry at once. */
+    private static final int CROWD = 32;
+
     private final Env env;
     private final ReplicatedLog log;
     private final Deque<Queued> queue = new ArrayDeque<>();
     private int inFlight;
+    private long nextEntryNs;
 
     /** Hears how a command ended. If it has not been applied, it may still be. */
     interface Done {
@@ -54,8 +62,13 @@ final class Committer {
         queue.addFirst(new Queued(command, done));
     }
 
-    void flush() {
+    /** Submits what is due, and returns when to call again. */
+    long flush(long nowNs) {
         while (inFlight < MAX_IN_FLIGHT && !queue.isEmpty()) {
+            if (nowNs < nextEntryNs && queue.size() < CROWD) {
+                return nextEntryNs;
+            }
+            nextEntryNs = nowNs + PACE_NS;
             Writer entry = Command.newEntry();
             List<Done> waiting = new ArrayList<>();
             while (!queue.isEmpty() && entry.length() < FULL_ENTRY_BYTES) {
@@ -73,5 +86,6 @@ final class Committer {
                 waiting.forEach(done -> done.onDone(applied));
             });
         }
+        return Long.MAX_VALUE;
     }
 }

@@ -94,8 +94,7 @@ public final class RoomServer implements Machine, CellRecords {
         if (!notices.isEmpty()) {
             sendNotices();
         }
-        committer.flush();
-        return Math.min(roundAtNs, mesh.onTick());
+        return Math.min(Math.min(roundAtNs, committer.flush(now)), mesh.onTick());
     }
 
     @Override
