@@ -1,0 +1,38 @@
+# WHIP, RTP and WebSockets without a second relay
+
+The edges had to reuse admission, fencing and the lanes. They run on the voice server's thread: a listener is seated
+through `LocalListeners`, and a speaker is the SDK's own `SpeakerMachine`, run with the caller's token.
+
+## A second encoder
+
+At first a waiting speaker took over when the live one stopped pinging the brokers. That cannot work for WHIP: when
+ffmpeg dies, its node goes on pinging until ICE gives up 8 s later. Closing the speaker after 200 ms without a packet
+would fix that, but an encoder that sends one packet every 400 ms in silence would then reconnect each time and lose the
+first word. So a ping now says whether its source is idle, and an idle source gives way to one that has audio. With real
+ffmpeg killed, a listener in another cell saw gaps of 245 and 300 ms.
+
+## RTP twins
+
+Two nodes that get the same packets must number them alike, although they may start hours apart and RTP counts to only
+65,535. Each unwraps the sequence against the highest count that the brokers have admitted. The timestamp is deliberately
+not unwrapped: twins would then disagree for good, whereas now both step back once a day, and players treat that as a new
+take.
+
+Taking a packet's arrival as its capture time would let a node that was paused send its whole backlog as fresh audio.
+`RtpStream` charges each packet with how late it is by its own timestamp, and believes a new offset only after 500 ms.
+
+## Two kinds of WebSocket
+
+The Java SDK sends its native datagrams through a tunnel, so its standby, tickets and age check all work unchanged, at the
+price of a UDP hop inside the node. There is one tunnel for each server, ending on that server's own node: with a single
+gateway, its death would take the primary and the standby together.
+
+A browser cannot reuse that code, and porting the handshake and the standby logic would have made a second SDK to keep
+right. It gets plain frames, with a round-trip bound on the server's clock for their age. It has no standby, which
+docs/browsers.md says.
+
+## Android
+
+The first check against API level 26 failed on `RandomGenerator`, which Android has only from version 15 and which was in
+`Env` itself. `Env` now hands out a `Random`. The rest were `Stream.toList` and three overloads. The check caught a new
+`nextLong(bound)` within minutes of being turned on.
