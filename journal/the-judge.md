@@ -52,7 +52,7 @@ On a shared 32-core EPYC machine at a load average near 50, with made-up frames 
 | 2,000 | 52 and 55 ns (75 in the first, uncompiled pass) | 143 KB |
 | 16,000 | 63 ns | 182 KB |
 
-That is under 0.5% of what a simulated listener costs for each datagram.
+A simulated listener costs about 18 µs for each datagram, so the judge is 1% of the load generator at most.
 
 ## What I got wrong
 
@@ -65,8 +65,8 @@ That is under 0.5% of what a simulated listener costs for each datagram.
 - **The first real runs measured the load generator.** With 12,000 listeners from cold, clients fell 10 s behind while the JVMs compiled. Hence the sound check.
   It was not enough for `example.toml`, whose 2,000 listeners still fell 17 to 18 s behind in four runs on 12 shared cores, with and without a
   simulated show as a further warm-up. I blamed the busy machine. The cause was arithmetic: 1,000 listeners on a thread at 50 datagrams a second
-  and about 20 µs each is all of it. The speaker shared such a thread, sent only expired frames, and in one run 250 frames were played in all.
-  A thread now has 400, and main speakers have their own. The judge called each of those runs void, which is what that verdict is for.
+  and about 20 µs each is all of it. The speaker shared such a thread, sent only expired frames, and in a run on 4 cores 250 frames were played in all.
+  A thread now has 400, and main speakers have their own; the next run on those 12 cores, with the machine less busy, passed with 169 ms of lag. The judge called each of those runs void, which is what that verdict is for.
 
 ## What I would not change
 

@@ -116,9 +116,9 @@ final class Studio {
             if (under != 0 && isSpeech(voice)) {
                 int length = (int) talk.frameBytes().next(random);
                 boolean isOwed = owed && voice.equals(holder);
-                voice.send(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), captureNs);
+                voice.send(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), under, captureNs);
             } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
-                voice.send(Stamp.dtx(script, under, slot), captureNs);
+                voice.send(Stamp.dtx(script, under, slot), under, captureNs);
             }
         }
         crew.at(script.captureNs(++slot), nextSlot);

@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.programme.Script;
 import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -33,12 +34,17 @@ final class Voice implements SpeakerEvents, Device.Watcher {
             Fault.Kind.PAUSE,
             Fault.Kind.LOSSY,
             Fault.Kind.DELAY,
+            Fault.Kind.CLOCK_STEP,
             Fault.Kind.DEAF_TO_SERVERS);
 
     /** How long, besides round trips, the SDK may take to learn of an acknowledged grant or to connect again. */
     private static final long GRACE_NS = 500 * Timing.MS;
 
     private static final int GRACE_ROUND_TRIPS = 5;
+
+    /** How many frames a paused speaker had captured, and sends when it wakes. */
+    private static final int BACKLOG_FRAMES = 5;
+
     private static final long FOR_GOOD_NS = 1_000_000 * Timing.SECOND;
 
     private final Crew crew;
@@ -54,6 +60,8 @@ final class Voice implements SpeakerEvents, Device.Watcher {
     private int framesUnderGrant;
     private long yieldedGrant;
     private long dueNs;
+    private long clockStepMs;
+    private int backlog;
     private long stubbornUntilNs = Long.MIN_VALUE;
     private long deafUntilNs = Long.MIN_VALUE;
     private long frozenUntilNs = Long.MIN_VALUE;
@@ -95,7 +103,8 @@ final class Voice implements SpeakerEvents, Device.Watcher {
         String token = crew.stage.rig.token(nameOf(index), room.name(), Claims.Access.SPEAKER);
         SpeakerOptions options =
                 room.group().turns().nearWrap() ? SpeakerOptions.startingNearWrap() : SpeakerOptions.DEFAULT;
-        line = new Line(this, device, new SpeakerMachine(device.env(), relay(), token, options, this));
+        Env env = new SteppedEnv(device.env(), () -> clockStepMs);
+        line = new Line(this, device, new SpeakerMachine(env, relay(), token, options, this));
         device.run(line);
     }
 
@@ -132,12 +141,22 @@ final class Voice implements SpeakerEvents, Device.Watcher {
 
     /** The grant under which it sends now, or 0. */
     long talksUnder(long captureNs) {
-        long grant = line == null || captureNs < frozenUntilNs ? 0 : line.sdk.grant();
+        long grant = line == null || (captureNs < frozenUntilNs && backlog == BACKLOG_FRAMES) ? 0 : line.sdk.grant();
         return grant > yieldedGrant || captureNs < stubbornUntilNs ? grant : 0;
     }
 
-    void send(byte[] payload, long captureNs) {
-        if (line == null) {
+    /** Sends a frame that was stamped for a grant, unless that is no longer the one that the SDK would put on it. */
+    void send(byte[] payload, long grant, long captureNs) {
+        if (captureNs < frozenUntilNs) {
+            backlog++;
+            crew.at(frozenUntilNs, () -> transmit(payload, grant, captureNs));
+        } else {
+            transmit(payload, grant, captureNs);
+        }
+    }
+
+    private void transmit(byte[] payload, long grant, long captureNs) {
+        if (line == null || line.sdk.grant() != grant) {
             return;
         }
         long ageNs = nowNs() - captureNs;
@@ -164,6 +183,12 @@ final class Voice implements SpeakerEvents, Device.Watcher {
     /** The fault waits until the frames that are owed have left the speaker's own link. */
     void suffer(Fault fault) {
         long forNs = fault.forNs() > 0 ? fault.forNs() : FOR_GOOD_NS;
+        if (fault.kind() == Fault.Kind.CLOCK_STEP) { // which excuses nothing
+            long stepMs = fault.byNs() / Timing.MS;
+            clockStepMs += stepMs;
+            crew.at(nowNs() + forNs, () -> clockStepMs -= stepMs);
+            return;
+        }
         long startNs = nowNs() + uplinkNs();
         excusedUntilNs = Math.max(excusedUntilNs, startNs + forNs + uplinkNs());
         mustTalkBy(startNs + forNs + graceNs());
@@ -197,7 +222,8 @@ final class Voice implements SpeakerEvents, Device.Watcher {
         long endNs = nowNs() + forNs;
         switch (fault.kind()) {
             case PAUSE -> {
-                frozenUntilNs = endNs;
+                frozenUntilNs = Math.max(frozenUntilNs, endNs);
+                backlog = 0;
                 device.freeze(forNs);
             }
             case DEAF_TO_SERVERS -> deafUntilNs = endNs;

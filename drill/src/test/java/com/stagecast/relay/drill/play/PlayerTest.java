@@ -70,6 +70,15 @@ class PlayerTest {
     }
 
     @Test
+    void aSpeakerWhoWakesWithOldFramesOrAWrongClockBreaksNothing() {
+        Report woken = play(SMALL + fault("pause", "speaker", "carrying:match"));
+        assertThat(woken.problems()).isEmpty();
+        Report stepped = play(SMALL + fault("clock_step", "speaker", "carrying:match") + "by_ms = 3600000");
+        assertThat(stepped.problems()).isEmpty();
+        assertThat(stepped.value(Key.DELIVERIES) - woken.value(Key.DELIVERIES)).isGreaterThan(40 * 50 * 2.5);
+    }
+
+    @Test
     void timesARejoinAndTheSendingToTheAddressesLeftBehind() {
         Report report = play(SMALL + "[[events]]\nat_s = 2\ndo = 'rejoin'\ncell = 2\nrejoin_s = 0.001");
         assertThat(report.value(Key.REJOIN_S)).isPositive();

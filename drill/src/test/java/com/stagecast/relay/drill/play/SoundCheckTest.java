@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 class SoundCheckTest {
     @Test
     void leavesNoSeatTakenAndAddsNothingToTheShowsFigures() {
-        Scenario scenario = Scenario.parse(
-                """
+        Scenario scenario = Scenario.parse("""
                 name = "full house"
                 scale = { run_s = 3, cells = 1, voice_servers_per_cell = 2, seats_per_server = 300 }
                 rooms = [{ id = "match", listeners = 520, curve = [[0, 0], [1, 1]] }]

@@ -21,7 +21,8 @@ class OwnRoomsTest {
     void aRehearsalLeavesARealRoomOfTheSameNameAloneAndEndsItsOwn() {
         Room real = ask(done -> operator.createRoom("1", "final", List.of(), false, done));
         OwnRooms rehearsal = new OwnRooms(operator, "drill-1-");
-        assertThat(ask(done -> rehearsal.createRoom("1", "final", List.of(), false, done)).name())
+        assertThat(ask(done -> rehearsal.createRoom("1", "final", List.of(), false, done))
+                        .name())
                 .isEqualTo("drill-1-final");
         ask(done -> rehearsal.grant("2", "final", "ann", done));
 
