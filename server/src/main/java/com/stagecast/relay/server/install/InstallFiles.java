@@ -21,6 +21,8 @@ public final class InstallFiles {
     private static final String SERVICE = "stagecast@.service";
     private static final String SCRIPT = "install.sh";
 
+    private record Target(List<String> targets, Map<String, String> labels) {}
+
     private InstallFiles() {}
 
     public static Path folder(ClusterDir dir) {
@@ -50,12 +52,9 @@ public final class InstallFiles {
             SafeFiles.writePublic(target, target(host.getValue()));
             SafeFiles.writePublic(target.resolveSibling("files"), files(dir, host.getValue(), target));
         }
-        List<?> targets = file.nodes().stream()
-                .map(node -> Map.of(
-                        "targets",
-                                List.of(node.addressOf(NodeConfig.Service.METRICS)
-                                        .toString()),
-                        "labels", Map.of("instance", node.name())))
+        List<Target> targets = file.nodes().stream()
+                .map(node -> new Target(List.of(node.addressOf(NodeConfig.Service.METRICS)
+                                        .toString()), Map.of("instance", node.name())))
                 .toList();
         SafeFiles.writePublic(
                 folder.resolve("prometheus-targets.json"),

@@ -1,0 +1,80 @@
+package com.stagecast.relay.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.DatagramSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class UpDownTest {
+    @TempDir
+    Path folder;
+
+    private String output = "";
+
+    @AfterEach
+    void down() {
+        run("down");
+    }
+
+    @Test
+    void upAgainFindsItsRoomsAndDownLeavesNothingRunning() throws IOException {
+        assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5)))).as(output).isZero();
+        assertThat(run("room", "create", "final")).as(output).isZero();
+        assertThat(run("down")).isZero();
+        assertThat(output).contains("Stopped 5 nodes");
+        assertThat(ProcessHandle.current().children()).isEmpty();
+
+        assertThat(run("up")).as(output).isZero();
+        assertThat(run("room", "list")).isZero();
+        assertThat(output).contains("final");
+        assertThat(run("up", "--cells", "2")).isEqualTo(2);
+    }
+
+    @Test
+    void refusesPortsThatAnotherProgramHolds() throws IOException {
+        int port = FreePorts.forNodes(7);
+        try (DatagramSocket _ = new DatagramSocket(port + 2)) {
+            assertThat(run("up", "--port", String.valueOf(port))).isEqualTo(1);
+        }
+
+        assertThat(output).contains("core-1 needs ports " + port);
+    }
+
+    @Test
+    void aProcessIdThatHasBeenReusedIsNotTakenForANode() throws IOException {
+        Files.writeString(Files.createDirectory(folder.resolve("run")).resolve("core-1.pid"), ProcessHandle.current().pid() + "\n");
+
+        assertThat(LocalCluster.adopt(new ClusterDir(folder)).running()).isEmpty();
+    }
+
+    @Test
+    void saysHowToGetAClusterWhenThereIsNone() {
+        assertThat(run("token", "--role", "admin")).isEqualTo(2);
+        assertThat(output).contains("there is no cluster in", "stagecast up");
+    }
+
+    private int run(String... words) {
+        StringWriter text = new StringWriter();
+        PrintWriter out = new PrintWriter(text, true);
+        int status = Main.commandLine()
+                .setOut(out)
+                .setErr(out)
+                .execute(Stream.concat(Stream.of(words), Stream.of("--dir", folder.toString())).toArray(String[]::new));
+        output = text.toString();
+        return status;
+    }
+}
