@@ -32,7 +32,9 @@ class UpDownTest {
 
     @Test
     void upAgainFindsItsRoomsAndDownLeavesNothingRunning() throws IOException {
-        assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5)))).as(output).isZero();
+        assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
+                .as(output)
+                .isZero();
         assertThat(run("room", "create", "final")).as(output).isZero();
         assertThat(run("down")).isZero();
         assertThat(output).contains("Stopped 5 nodes");
@@ -56,7 +58,9 @@ class UpDownTest {
 
     @Test
     void aProcessIdThatHasBeenReusedIsNotTakenForANode() throws IOException {
-        Files.writeString(Files.createDirectory(folder.resolve("run")).resolve("core-1.pid"), ProcessHandle.current().pid() + "\n");
+        Files.writeString(
+                Files.createDirectory(folder.resolve("run")).resolve("core-1.pid"),
+                ProcessHandle.current().pid() + "\n");
 
         assertThat(LocalCluster.adopt(new ClusterDir(folder)).running()).isEmpty();
     }
@@ -73,7 +77,8 @@ class UpDownTest {
         int status = Main.commandLine()
                 .setOut(out)
                 .setErr(out)
-                .execute(Stream.concat(Stream.of(words), Stream.of("--dir", folder.toString())).toArray(String[]::new));
+                .execute(Stream.concat(Stream.of(words), Stream.of("--dir", folder.toString()))
+                        .toArray(String[]::new));
         output = text.toString();
         return status;
     }

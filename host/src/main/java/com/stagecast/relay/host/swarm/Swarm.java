@@ -29,6 +29,7 @@ public final class Swarm extends Loop {
     private static final int SHARED_IPS = 0xfe0000;
     private static final int SHARED_BUFFER_BYTES = 64 << 20;
     private static final int MAX_BATCHES_PER_SOCKET = 16;
+    private static final long TIMERS_YIELD_NS = 10 * Timing.MS;
 
     /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
     record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
@@ -157,8 +158,8 @@ public final class Swarm extends Loop {
         long startNs = nowNs();
         boolean drained = shared ? receive(first) : receiveFromAll();
         runPosted();
-        // Silence must not be judged while its end may be waiting in the socket.
-        if (drained || startNs - drainedNs > Timing.MAX_AGE_NS) {
+        // Timers give way briefly, so that silence is not judged while its end is waiting in the socket.
+        if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
             timers.expire(nowNs(), this::tickClient);
         }
         refused.add(outbox.send(first.socket()));

@@ -53,8 +53,9 @@ public final class InstallFiles {
             SafeFiles.writePublic(target.resolveSibling("files"), files(dir, host.getValue(), target));
         }
         List<Target> targets = file.nodes().stream()
-                .map(node -> new Target(List.of(node.addressOf(NodeConfig.Service.METRICS)
-                                        .toString()), Map.of("instance", node.name())))
+                .map(node -> new Target(
+                        List.of(node.addressOf(NodeConfig.Service.METRICS).toString()),
+                        Map.of("instance", node.name())))
                 .toList();
         SafeFiles.writePublic(
                 folder.resolve("prometheus-targets.json"),
