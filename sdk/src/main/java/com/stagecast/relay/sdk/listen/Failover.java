@@ -30,6 +30,7 @@ final class Failover {
     private static final long PING_AGAIN_AFTER_NS = 500 * Timing.MS;
 
     private static final int QUICK_COVERS = 24;
+    private static final int QUICK_COVERS_IN_SILENCE = 12;
     private static final long QUICK_COVER_NS = 12 * Timing.MS;
     private static final long COVER_AGAIN_NS = 25 * Timing.MS;
     private static final long LONGEST_COVER_AGAIN_NS = Timing.SECOND;
@@ -116,7 +117,7 @@ final class Failover {
         }
         if (server == null || moving || !isSound(server, nowNs)) {
             doubt(server, standby, nowNs);
-            return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(standby, nowNs);
+            return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(server, standby, nowNs);
         }
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
         if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
@@ -164,7 +165,7 @@ final class Failover {
         }
     }
 
-    private long cover(Line standby, long nowNs) {
+    private long cover(@Nullable Line server, Line standby, long nowNs) {
         boolean answered = nowNs < standby.promisedByNs();
         if (answered && coversUnanswered > 0) {
             coversUnanswered = 0;
@@ -173,17 +174,19 @@ final class Failover {
         if (nowNs >= coverAtNs + (answered ? RENEW_COVER_NS : 0)) {
             standby.send(new Request.Cover(gate.mark()));
             coveredNs = nowNs;
-            coverAtNs = answered ? nowNs : nowNs + coverAgainNs(standby, nowNs);
+            coverAtNs = answered ? nowNs : nowNs + coverAgainNs(server, standby, nowNs);
         }
         return answered ? Math.min(standby.promisedByNs(), coverAtNs + RENEW_COVER_NS) : coverAtNs;
     }
 
     /**
      * On a link that loses datagrams, the request is repeated quickly, to outlast a burst. On a clean one a late answer
-     * means a busy standby, which repeats would only make busier.
+     * means a busy standby, which repeats would only make busier. But if the server is silent too, the link may just have
+     * had its first burst, so a request that is overdue is repeated a few times.
      */
-    private long coverAgainNs(Line standby, long nowNs) {
-        int quick = gate.isLossy(nowNs) ? QUICK_COVERS : 0;
+    private long coverAgainNs(@Nullable Line server, Line standby, long nowNs) {
+        boolean overdueInSilence = coversUnanswered > 0 && (server == null || server.audioNs() <= doubtedNs);
+        int quick = gate.isLossy(nowNs) ? QUICK_COVERS : overdueInSilence ? QUICK_COVERS_IN_SILENCE : 0;
         int slow = coversUnanswered++ - quick;
         return slow < 0
                 ? QUICK_COVER_NS
