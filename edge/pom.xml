@@ -34,5 +34,10 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -26,7 +26,6 @@ public final class WebRtcPort implements Machine {
 
     private static final long TEND_INTERVAL_NS = 250 * Timing.MS;
     private static final int MAX_ADDRESSES_PER_CLIENT = 8;
-    private static final double MAX_LOAD = 0.9;
 
     /** A connection that is this fresh keeps its address against a check that claims the same one. */
     private static final long OWNS_ADDRESS_NS = Timing.SECOND;
@@ -44,11 +43,6 @@ public final class WebRtcPort implements Machine {
 
     public static Address of(Address node) {
         return node.withPort(node.port() + OFFSET);
-    }
-
-    /** Whether one more listener, or its handshake, would take time from those who are seated. */
-    public boolean isBusy() {
-        return env.load() > MAX_LOAD;
     }
 
     /** Waits for the client that made this offer. */

@@ -35,6 +35,7 @@ public final class Playback {
     private final VoiceServer voice;
     private final Heartbeat heartbeat;
     private final Standby standby;
+    private final JoinPace pace;
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> fillingByRoom = new Long2ObjectOpenHashMap<>();
@@ -46,6 +47,7 @@ public final class Playback {
         this.port = port;
         this.timers = timers;
         outbox = new Outbox(env, voice.mesh(), timers);
+        pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
         heartbeat = new Heartbeat(voice.mesh(), self.name());
         standby = new Standby(env, voice, port, self.seats());
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
@@ -53,10 +55,11 @@ public final class Playback {
 
     /** Asks the voice server for a seat, and answers the offer once it has one. */
     public void play(String token, Description offer, Client client) {
-        if (port.isBusy()) {
+        long waitNs = pace.waitNs();
+        if (waitNs == JoinPace.NO_TURN) {
             client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
         } else {
-            new Application(offer, client).submit(token);
+            timers.after(waitNs, () -> new Application(offer, client).submit(token));
         }
     }
 
