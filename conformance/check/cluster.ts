@@ -1,0 +1,149 @@
+/** A real cluster on loopback, run as an operator would: a cluster file, `keys issue`, and `node` for each node. */
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { closeSync, openSync, readFileSync } from "node:fs";
+import { mkdir, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { importJWK, SignJWT } from "jose";
+import { parseRelay, type Relay } from "../client/door.js";
+
+export const LAUNCHER = process.env.STAGECAST ?? fileURLToPath(new URL("../../../stagecast", import.meta.url));
+export const PORTS_PER_NODE = 8;
+
+/** The flags that `up` gives its nodes, since many share one machine. */
+const JAVA_OPTIONS = "-XX:-UseZGC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms24m -Xmn8m -Xmx256m";
+
+export type NodeRole = "voice" | "bridge" | "broker" | "registry" | "directory";
+
+export interface NodeSpec {
+  name: string;
+  roles: NodeRole[];
+  cell?: string;
+  lane?: "a" | "b";
+  spare?: boolean;
+}
+
+/** Polls until `condition` holds. */
+export async function until(what: string, condition: () => unknown, withinMs = 120_000): Promise<void> {
+  const deadline = performance.now() + withinMs;
+  while (!(await condition())) {
+    if (performance.now() > deadline) throw new Error(`waited ${withinMs / 1000} s for ${what}`);
+    await sleep(100);
+  }
+}
+
+export class Cluster {
+  private readonly running = new Map<string, ChildProcess>();
+  private readonly children = new Set<ChildProcess>();
+  /** Nodes that ended without being killed. */
+  readonly crashed: string[] = [];
+
+  constructor(
+    readonly dir: string,
+    readonly nodes: NodeSpec[],
+    private readonly firstPort: number,
+  ) {
+    process.on("exit", () => this.stop());
+  }
+
+  async create(): Promise<void> {
+    const tables = this.nodes.map((node) => {
+      const keys = { ...node, machine: node.name, address: `127.0.0.1:${this.port(node.name)}` };
+      return ["[[node]]", ...Object.entries(keys).map(([key, value]) => `${key} = ${JSON.stringify(value)}`)].join(
+        "\n",
+      );
+    });
+    await mkdir(join(this.dir, "logs"), { recursive: true });
+    await writeFile(join(this.dir, "cluster.toml"), `${tables.join("\n\n")}\n`);
+    await promisify(execFile)(LAUNCHER, ["keys", "issue", "--dir", this.dir]);
+    await this.start(this.nodes.map((node) => node.name));
+  }
+
+  get relay(): Relay {
+    return parseRelay(readFileSync(join(this.dir, "relay.url"), "utf8"));
+  }
+
+  port(name: string): number {
+    return this.firstPort + PORTS_PER_NODE * this.nodes.findIndex((node) => node.name === name);
+  }
+
+  named(role: NodeRole, cell?: string): string[] {
+    return this.nodes
+      .filter((node) => node.roles.includes(role) && (!cell || node.cell === cell))
+      .map((node) => node.name);
+  }
+
+  /** Mints a token as a backend would. */
+  async token(sub: string, role: "listener" | "speaker" | "admin", room?: string): Promise<string> {
+    const jwk = JSON.parse(readFileSync(join(this.dir, "secrets", "token.jwk"), "utf8"));
+    return new SignJWT({ role, room })
+      .setProtectedHeader({ alg: "EdDSA", kid: jwk.kid })
+      .setSubject(sub)
+      .setIssuedAt()
+      .setExpirationTime("1h")
+      .sign(await importJWK(jwk, "EdDSA"));
+  }
+
+  /** Runs a `stagecast` command, which ends with this process at the latest. */
+  spawn(log: string, args: string[], stdout?: "pipe"): ChildProcess {
+    const file = openSync(join(this.dir, "logs", `${log}.log`), "a");
+    const env = { STAGECAST_JAVA_OPTS: JAVA_OPTIONS, ...process.env, STAGECAST_DIR: this.dir };
+    const child = spawn(LAUNCHER, args, { env, stdio: ["ignore", stdout ?? file, file] });
+    closeSync(file);
+    this.children.add(child);
+    child.on("exit", () => this.children.delete(child));
+    return child;
+  }
+
+  /** Starts nodes, and waits until they are ready. */
+  async start(names: string[]): Promise<void> {
+    for (const name of names) {
+      const child = this.spawn(name, ["node", name]);
+      this.running.set(name, child);
+      child.on("exit", () => {
+        if (!child.killed) this.crashed.push(name);
+      });
+    }
+    for (const name of names) {
+      await until(`${name} to be ready`, async () => {
+        if (this.crashed.includes(name)) throw new Error(`${name} has ended: see ${join(this.dir, "logs")}`);
+        return (await this.get(name, "readyz")) !== undefined;
+      });
+    }
+  }
+
+  signal(names: string[], signal: NodeJS.Signals): void {
+    for (const name of names) this.running.get(name)?.kill(signal);
+  }
+
+  async kill(names: string[]): Promise<void> {
+    const exits = names.flatMap((name) => this.running.get(name) ?? []).map((child) => once(child, "exit"));
+    this.signal(names, "SIGKILL");
+    for (const name of names) this.running.delete(name);
+    await Promise.all(exits);
+  }
+
+  /** Whether a node's metric of this name is 1. */
+  async flag(name: string, metric: string): Promise<boolean> {
+    return new RegExp(`^\\w*${metric}(\\{.*\\})? 1(\\.0)?$`, "m").test((await this.get(name, "metrics")) ?? "");
+  }
+
+  stop(): void {
+    for (const child of this.children) child.kill("SIGKILL");
+  }
+
+  private async get(name: string, path: string): Promise<string | undefined> {
+    try {
+      const response = await fetch(`http://127.0.0.1:${this.port(name) + 1}/${path}`, {
+        signal: AbortSignal.timeout(2000),
+      });
+      const body = await response.text();
+      return response.ok ? body : undefined;
+    } catch {
+      return undefined;
+    }
+  }
+}

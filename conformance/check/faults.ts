@@ -1,0 +1,154 @@
+/** The cluster under test, and what is done to it. Each fault ends with every node ready again. */
+import { cp, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Api } from "./api.js";
+import { type Cluster, type NodeSpec, until } from "./cluster.js";
+import type { Random } from "./random.js";
+
+export const CELLS = ["cell-1", "cell-2", "cell-3"];
+const LANES = ["a", "b"] as const;
+
+/** Cell 1 has a process for each role, so that each can fail alone. The others are small, to fit one machine. */
+export const NODES: NodeSpec[] = [
+  ...[1, 2, 3].map((n): NodeSpec => ({ name: `registry-${n}`, roles: ["registry"] })),
+  ...LANES.flatMap((lane): NodeSpec[] => [
+    { name: `broker-${lane}1`, roles: ["broker"], lane },
+    { name: `broker-${lane}2`, roles: ["broker"], lane, spare: true },
+    { name: `cell-1-bridge-${lane}`, roles: ["bridge"], cell: "cell-1", lane },
+    { name: `cell-2-${lane}`, roles: ["voice", "bridge"], cell: "cell-2", lane },
+    { name: `cell-3-${lane}`, roles: ["voice", "bridge"], cell: "cell-3", lane },
+  ]),
+  ...[1, 2, 3].flatMap((n): NodeSpec[] => [
+    { name: `cell-1-voice-${n}`, roles: ["voice"], cell: "cell-1" },
+    { name: `cell-1-directory-${n}`, roles: ["directory"], cell: "cell-1" },
+  ]),
+  { name: "cell-2-directory", roles: ["directory"], cell: "cell-2" },
+  { name: "cell-3-directory", roles: ["directory"], cell: "cell-3" },
+];
+
+export interface Stage {
+  cluster: Cluster;
+  api: Api;
+  random: Random;
+  handOff(): Promise<unknown>;
+}
+
+type Target = (stage: Stage) => Promise<string[]> | string[];
+type Action = (stage: Stage, nodes: string[]) => Promise<void>;
+
+export interface Plan {
+  name: string;
+  target: Target;
+  action: Action;
+  beyondPromise?: boolean;
+}
+
+export const controlNodes = (cluster: Cluster): string[] => [
+  ...cluster.named("registry"),
+  ...cluster.named("directory"),
+];
+
+async function slotHolders({ api }: Stage): Promise<string[]> {
+  let holders: string[] = [];
+  await until("every slot to have a broker", async () => {
+    holders = (await api.get<{ slots: { broker: string }[] }>("/v1/cluster")).slots.map((slot) => slot.broker);
+    return !holders.includes("");
+  });
+  return holders;
+}
+
+async function leaderOf(cluster: Cluster, members: string[]): Promise<string[]> {
+  let leaders: string[] = [];
+  await until(`a leader among ${members}`, async () => {
+    const leads = await Promise.all(members.map((name) => cluster.flag(name, "log_leads")));
+    leaders = members.filter((_, index) => leads[index]);
+    return leaders.length === 1;
+  });
+  return leaders;
+}
+
+const broker: Target = async (stage) => [stage.random.pick(await slotHolders(stage))];
+const bridge: Target = ({ cluster, random }) => [random.pick(cluster.named("bridge", "cell-1"))];
+const voice: Target = ({ cluster, random }) => [random.pick(cluster.named("voice", "cell-1"))];
+const voiceAndBridge: Target = ({ random }) => [`${random.pick(CELLS.slice(1))}-${random.pick(LANES)}`];
+const registryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("registry"));
+const directoryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("directory", "cell-1"));
+const allControl: Target = ({ cluster }) => controlNodes(cluster);
+const brokerAndLeader: Target = async (stage) => [...(await broker(stage)), ...(await registryLeader(stage))];
+const wholeCell: Target = ({ cluster, random }) => {
+  const cell = random.pick(CELLS);
+  return cluster.nodes.filter((node) => node.cell === cell).map((node) => node.name);
+};
+
+const dataOf = (cluster: Cluster, node: string) => join(cluster.dir, "data", node);
+const imageOf = (cluster: Cluster, node: string) => join(cluster.dir, "images", node);
+
+/** Copies each member's disk, frozen for the moment, to roll it back to later. */
+export async function takeImages(cluster: Cluster): Promise<void> {
+  for (const node of controlNodes(cluster)) {
+    cluster.signal([node], "SIGSTOP");
+    await cp(dataOf(cluster, node), imageOf(cluster, node), { recursive: true });
+    cluster.signal([node], "SIGCONT");
+  }
+}
+
+const killAnd =
+  (whileDown: (cluster: Cluster, node: string) => Promise<void>): Action =>
+  async ({ cluster, random }, nodes) => {
+    await cluster.kill(nodes);
+    for (const node of nodes) await whileDown(cluster, node);
+    await sleep(random.between(0, 3000));
+    await cluster.start(nodes);
+  };
+
+const erase = (cluster: Cluster, node: string) => rm(dataOf(cluster, node), { recursive: true });
+const kill = killAnd(async () => {});
+const wipe = killAnd(erase);
+const rollBack = killAnd(async (cluster, node) => {
+  await erase(cluster, node);
+  await cp(imageOf(cluster, node), dataOf(cluster, node), { recursive: true });
+});
+
+const pause: Action = async ({ cluster, random }, nodes) => {
+  cluster.signal(nodes, "SIGSTOP");
+  await sleep(random.between(300, 4000));
+  cluster.signal(nodes, "SIGCONT");
+};
+
+/** The nodes wake the moment that the new speaker is admitted, with the old one's frames in their sockets. */
+const pauseOverHandOff: Action = async ({ cluster, handOff }, nodes) => {
+  cluster.signal(nodes, "SIGSTOP");
+  await Promise.race([handOff(), sleep(8000)]);
+  cluster.signal(nodes, "SIGCONT");
+};
+
+const killInHandOff: Action = async (stage, nodes) => {
+  await Promise.all([stage.handOff(), sleep(stage.random.between(0, 400)).then(() => kill(stage, nodes))]);
+};
+
+export const PLANS: Plan[] = [
+  { name: "kill a broker", target: broker, action: kill },
+  { name: "pause a broker", target: broker, action: pause },
+  { name: "pause a broker over a hand-off", target: broker, action: pauseOverHandOff },
+  { name: "kill a bridge", target: bridge, action: kill },
+  { name: "pause a bridge over a hand-off", target: bridge, action: pauseOverHandOff },
+  { name: "kill a voice server", target: voice, action: kill },
+  { name: "pause a voice server", target: voice, action: pause },
+  { name: "pause a voice server over a hand-off", target: voice, action: pauseOverHandOff },
+  { name: "kill a voice server and its bridge", target: voiceAndBridge, action: kill },
+  { name: "kill the registry's leader in a hand-off", target: registryLeader, action: killInHandOff },
+  {
+    name: "pause the registry's leader and a broker over a hand-off",
+    target: brokerAndLeader,
+    action: pauseOverHandOff,
+  },
+  { name: "wipe the registry's leader", target: registryLeader, action: wipe },
+  { name: "roll back the registry's leader", target: registryLeader, action: rollBack },
+  { name: "pause a directory's leader", target: directoryLeader, action: pause },
+  { name: "wipe a directory's leader", target: directoryLeader, action: wipe },
+  { name: "roll back a directory's leader", target: directoryLeader, action: rollBack },
+  { name: "kill every control node", target: allControl, action: kill },
+  { name: "pause both brokers over a hand-off", target: slotHolders, action: pauseOverHandOff, beyondPromise: true },
+  { name: "kill a whole cell", target: wholeCell, action: kill, beyondPromise: true },
+];

@@ -1,0 +1,154 @@
+/** The promises about frames. */
+import {
+  type Arrival,
+  type Hearing,
+  overlapMs,
+  played,
+  type Record,
+  type Sent,
+  type Span,
+  succeeded,
+} from "./record.js";
+import type { Report } from "./report.js";
+
+/** The brief's limits. They are not taken from the client, which is among what is judged. */
+const MAX_AGE_MS = 400;
+const MAX_GAP_MS = 500;
+const MAX_P99_MS = 250;
+/** A speaker learns of its grant from the answer to its next ping. */
+const FIRST_WORD_MS = 200;
+
+const idOf = (frame: { grant: number; sequence: number }) => `${frame.grant}/${frame.sequence}`;
+
+export function judgeAudio(record: Record, report: Report): void {
+  const sent = new Map(record.sent.map((frame) => [idOf(frame), frame]));
+  const ageMs = (arrival: Arrival) => arrival.atMs - (sent.get(idOf(arrival))?.atMs ?? arrival.atMs);
+  for (const listener of record.listeners) {
+    judgeStream(listener, sent, record, report);
+  }
+  judgeFence("speaker fence", record.listeners, (arrival) => arrival.grant, ageMs, report);
+  const ours = record.listeners.filter((listener) => listener.kind !== "sdk");
+  for (const lane of [0, 1]) {
+    judgeFence(
+      "broker fence",
+      ours,
+      (arrival) => (arrival.lane === lane ? arrival.brokerEpoch : undefined),
+      ageMs,
+      report,
+    );
+  }
+  judgeGaps(record, report);
+  judgeLatency(record, ageMs, report);
+}
+
+function judgeStream(listener: Hearing, sent: Map<string, Sent>, record: Record, report: Report): void {
+  const holders = new Map(
+    record.calls
+      .filter((call) => call.room === record.room && call.kind === "grant")
+      .map((call) => [call.body.floor?.grant, call]),
+  );
+  let last: Arrival | undefined;
+  for (const arrival of listener.arrivals) {
+    const violate = (promise: Parameters<Report["violate"]>[0], what: string) =>
+      report.violate(promise, arrival.atMs, `${listener.name} got ${idOf(arrival)}, ${what}`);
+    const original = sent.get(idOf(arrival));
+    report.count(`frames, ${listener.kind === "sdk" ? "SDK" : "own client"}: ${arrival.verdict}`);
+    if (original?.checksum !== arrival.checksum) {
+      violate("bytes", "which nobody sent like that");
+      continue;
+    }
+    const holder = holders.get(arrival.grant);
+    if (holder?.participant !== original.speaker || holder.startMs > original.atMs)
+      violate("floor", `from ${original.speaker}, without that grant`);
+    if (arrival.verdict !== "play") continue;
+    if (last?.grant === arrival.grant && arrival.sequence <= last.sequence) violate("order", `after ${idOf(last)}`);
+    if (last && arrival.grant < last.grant) violate("speaker fence", `after ${idOf(last)}`);
+    last = arrival;
+    const life = { startMs: original.atMs, endMs: arrival.atMs };
+    // The SDK's frames are timed only once this process reads the pipe.
+    const unseenMs = listener.kind === "sdk" ? stalledMs(record, life) : 0;
+    if (life.endMs - life.startMs - unseenMs > MAX_AGE_MS)
+      violate("age", `and played it at ${Math.round(life.endMs - life.startMs)} ms`);
+  }
+}
+
+/** No frame that is young enough to play may even arrive, anywhere, once a successor's has been played anywhere. */
+function judgeFence(
+  promise: "speaker fence" | "broker fence",
+  listeners: Hearing[],
+  termOf: (arrival: Arrival) => number | undefined,
+  ageMs: (arrival: Arrival) => number,
+  report: Report,
+): void {
+  const firstPlayedMs = new Map<number, number>();
+  for (const arrival of listeners.flatMap(played)) {
+    const term = termOf(arrival);
+    if (term !== undefined) firstPlayedMs.set(term, Math.min(arrival.atMs, firstPlayedMs.get(term) ?? arrival.atMs));
+  }
+  report.count(`${promise}s crossed`, Math.max(0, firstPlayedMs.size - 1));
+  const fencedMs = new Map<number, number>();
+  for (const listener of listeners) {
+    for (const arrival of listener.arrivals) {
+      const term = termOf(arrival);
+      if (term === undefined) continue;
+      const sinceMs =
+        fencedMs.get(term) ?? Math.min(...[...firstPlayedMs].filter(([other]) => other > term).map(([, atMs]) => atMs));
+      fencedMs.set(term, sinceMs);
+      if (arrival.atMs <= sinceMs) continue;
+      if (ageMs(arrival) >= MAX_AGE_MS) report.count("fenced frames that arrived too old to play");
+      else
+        report.violate(
+          promise,
+          arrival.atMs,
+          `${listener.name} got ${idOf(arrival)} of ${term}, ${Math.round(arrival.atMs - sinceMs)} ms after a successor was played`,
+        );
+    }
+  }
+}
+
+const stalledMs = (record: Record, span: Span) => record.stalls.reduce((sum, stall) => sum + overlapMs(stall, span), 0);
+
+/** When audio is owed: from each acknowledged grant until the next is asked for, but for faults beyond the promise. */
+function owedSpans(record: Record): Span[] {
+  const grants = record.calls.filter((call) => call.room === record.room && call.kind === "grant");
+  let spans = grants.flatMap((grant, index) =>
+    succeeded(grant)
+      ? [{ startMs: grant.endMs + FIRST_WORD_MS, endMs: grants[index + 1]?.startMs ?? Number.MAX_VALUE }]
+      : [],
+  );
+  for (const fault of record.faults.filter(({ beyondPromise }) => beyondPromise)) {
+    spans = spans.flatMap(({ startMs, endMs }) => [
+      { startMs, endMs: Math.min(endMs, fault.startMs) },
+      { startMs: Math.max(startMs, fault.endMs), endMs },
+    ]);
+  }
+  return spans.filter(({ startMs, endMs }) => endMs > startMs);
+}
+
+function judgeGaps(record: Record, report: Report): void {
+  const owed = owedSpans(record);
+  for (const listener of record.listeners.filter(({ kind }) => kind !== "visitor")) {
+    const times = played(listener).map(({ atMs }) => atMs);
+    if (times.length === 0) report.violate("gap", listener.startMs, `${listener.name} heard nothing`);
+    for (const [index, startMs] of times.entries()) {
+      const silence = { startMs, endMs: times[index + 1] ?? listener.endMs };
+      if (silence.endMs - startMs < 40) continue;
+      const gapMs = Math.max(0, ...owed.map((span) => overlapMs(span, silence)));
+      report.gap(silence, listener.kind, gapMs);
+      if (gapMs <= MAX_GAP_MS) continue;
+      const ownMs = stalledMs(record, silence);
+      const what = `${listener.name} heard nothing for ${Math.round(gapMs)} ms; the checker stalled for ${Math.round(ownMs)}`;
+      report.violate(gapMs - ownMs > MAX_GAP_MS ? "gap" : "undecided", silence.endMs, what);
+    }
+  }
+}
+
+function judgeLatency(record: Record, ageMs: (arrival: Arrival) => number, report: Report): void {
+  const healthy = ({ atMs }: Arrival) =>
+    !record.faults.some((fault) => atMs >= fault.startMs && atMs <= fault.endMs + MAX_AGE_MS);
+  const ages = Float64Array.from(record.listeners.flatMap(played).filter(healthy), ageMs).sort();
+  const p99Ms = ages[Math.floor(ages.length * 0.99)] ?? 0;
+  report.count("healthy latency, p50 ms", Math.round(ages[ages.length >> 1] ?? 0));
+  report.count("healthy latency, p99 ms", Math.round(p99Ms));
+  if (p99Ms >= MAX_P99_MS) report.violate("latency", 0, `p99 is ${Math.round(p99Ms)} ms`);
+}

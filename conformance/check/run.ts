@@ -1,0 +1,159 @@
+/** One seed's run: a show, a busy backend, and each fault once in a seeded order. */
+import { setTimeout as sleep } from "node:timers/promises";
+import { nowMs } from "../client/clock.js";
+import { Api, roomPath } from "./api.js";
+import { Cluster, until } from "./cluster.js";
+import { CELLS, controlNodes, NODES, PLANS, type Stage, takeImages } from "./faults.js";
+import { Random } from "./random.js";
+import { played, type Record, type RoomEvent } from "./record.js";
+import { Show } from "./show.js";
+
+const ROOM = "Finale été/決勝 100%";
+const RESIDENTS = 99;
+const SPEAKERS = ["caster", "stubborn-1", "stubborn-2"];
+const HEALTHY_MS = 10_000;
+const BETWEEN_FAULTS_MS = 2500;
+/** docs/cells.md: counts are right within 10 s. */
+const SETTLE_MS = 10_000;
+
+class Run {
+  private readonly show: Show;
+  private readonly rooms: string[] = [ROOM];
+  private readonly visits: Promise<void>[] = [];
+  private holder = "";
+  private busy = true;
+
+  constructor(
+    private readonly seed: number,
+    private readonly cluster: Cluster,
+    private readonly api: Api,
+  ) {
+    this.show = new Show(cluster, api, ROOM);
+  }
+
+  async play(): Promise<Record> {
+    const { record } = this.show;
+    try {
+      await this.open();
+      const chores = [
+        this.repeat("writer", 300, (random) => this.write(random)),
+        this.repeat("reader", 50, (random) => this.api.read(random.pick(this.rooms.slice(-3).concat(ROOM)))),
+        this.repeat("finder", 50, (random) =>
+          this.api.find(ROOM, random.pick(record.listeners.slice(random.pick([0, -10]))).name),
+        ),
+        this.repeat("visitors", 400, (random) => this.visits.push(this.visit(random))),
+      ];
+      await sleep(HEALTHY_MS);
+      await this.injectFaults();
+      this.busy = false;
+      await Promise.all(chores);
+      await Promise.all(this.visits);
+      await sleep(SETTLE_MS);
+      await this.audit();
+    } catch (error) {
+      record.mishaps.push(String(error));
+    }
+    this.busy = false;
+    this.show.close();
+    record.mishaps.push(...this.cluster.crashed.map((name) => `${name} ended by itself`));
+    return record;
+  }
+
+  private async open(): Promise<void> {
+    await this.api.create(ROOM);
+    await takeImages(this.cluster);
+    for (const name of SPEAKERS) await this.show.addSpeaker(name, name.startsWith("stubborn"));
+    await this.handOff(new Random(`${this.seed} first`));
+    for (const cell of CELLS) {
+      this.show.addSdkListener(`sdk-${cell}`, cell);
+      for (let n = 0; n < RESIDENTS / CELLS.length; n++)
+        await this.show.addListener(`fan-${cell}-${n}`, "resident", cell);
+    }
+    await until("everybody to hear", () => this.show.record.listeners.every((listener) => played(listener).length > 0));
+  }
+
+  private async repeat(name: string, pauseMs: number, chore: (random: Random) => unknown): Promise<void> {
+    const random = new Random(`${this.seed} ${name}`);
+    while (this.busy) {
+      await chore(random);
+      await sleep(pauseMs);
+    }
+  }
+
+  private handOff(random: Random): Promise<unknown> {
+    this.holder = random.pick(SPEAKERS.filter((name) => name !== this.holder));
+    return this.api.grant(ROOM, this.holder);
+  }
+
+  /** A room's life, with a race for the floor and a late repeat of a grant that has been overtaken. */
+  private async write(random: Random): Promise<void> {
+    const room = `side-${this.rooms.length}`;
+    this.rooms.push(room);
+    await this.api.create(room);
+    const first = await this.api.grant(room, "ana");
+    await this.api.assign(room, random.shuffled(CELLS).slice(random.between(1, 2)).sort());
+    await Promise.all([this.api.grant(room, "bo"), this.api.grant(room, "cy")]);
+    await this.api.grant(room, "ana", first.key);
+  }
+
+  /** Some visitors give up in the middle of joining, and some vanish without a word. */
+  private async visit(random: Random): Promise<void> {
+    const [stayMs, politely] = [random.pick([random.between(0, 40), 1000, 3000]), random.pick([true, false])];
+    const hearing = await this.show.addListener(`visitor-${this.visits.length}`, "visitor", random.pick(CELLS));
+    await sleep(stayMs);
+    this.show.removeListener(hearing, politely);
+  }
+
+  private async injectFaults(): Promise<void> {
+    const { cluster, api } = this;
+    const random = new Random(`${this.seed} faults`);
+    const stage: Stage = { cluster, api, random, handOff: () => this.handOff(random) };
+    for (const { name, target, action, beyondPromise = false } of random.shuffled(PLANS)) {
+      const nodes = await target(stage);
+      const fault = { name, nodes, beyondPromise, startMs: nowMs(), endMs: Number.MAX_VALUE };
+      this.show.record.faults.push(fault);
+      console.log(`${(fault.startMs / 1000).toFixed(1).padStart(7)} s  ${name}: ${nodes.join(", ")}`);
+      await action(stage, nodes);
+      for (const member of controlNodes(cluster))
+        await until(`${member} to catch up`, () => cluster.flag(member, "log_caught_up"));
+      if (beyondPromise) await until("everybody to hear again", () => this.everybodyHears());
+      fault.endMs = nowMs();
+      await sleep(BETWEEN_FAULTS_MS);
+      if (random.pick([true, false])) await stage.handOff();
+    }
+  }
+
+  private everybodyHears(): boolean {
+    const stayers = this.show.record.listeners.filter((listener) => listener.kind !== "visitor");
+    return stayers.every(
+      ({ arrivals }) => nowMs() - (arrivals.findLast(({ verdict }) => verdict === "play")?.atMs ?? 0) < 200,
+    );
+  }
+
+  private async audit(): Promise<void> {
+    const { api } = this;
+    const { record } = this.show;
+    const page = await api.get<{ listeners: { participant: string }[] }>(`${roomPath(ROOM)}/listeners?limit=200`);
+    const counts = await api.get<{ listeners: number }>(`${roomPath(ROOM)}/counts`);
+    for (const room of this.rooms) await api.read(room);
+    for (const { name } of record.listeners) await api.find(ROOM, name);
+    const events: RoomEvent[] = [];
+    for (let after = 0; ; ) {
+      const more = await api.get<{ events: RoomEvent[]; next: number }>(`/v1/events?limit=1000&after=${after}`);
+      events.push(...more.events);
+      if (more.next === after) break;
+      after = more.next;
+    }
+    record.final = { listed: page.listeners.map(({ participant }) => participant), count: counts.listeners, events };
+  }
+}
+
+export async function run(seed: number, dir: string, firstPort: number): Promise<Record> {
+  const cluster = new Cluster(dir, NODES, firstPort);
+  try {
+    await cluster.create();
+    return await new Run(seed, cluster, new Api(cluster, await cluster.token("backend", "admin"))).play();
+  } finally {
+    cluster.stop();
+  }
+}

@@ -1,0 +1,38 @@
+import { Malformed, type Reader, type Writer } from "./wire.js";
+
+export const MAX_AGE_MS = 400;
+export const LANE_B = 1;
+export const JUMPED = 2;
+
+export interface Frame {
+  flags: number;
+  grant: number;
+  sequence: number;
+  mediaUs: number;
+  durationUs: number;
+  captureUs: number;
+  brokerEpoch: number;
+  payload: Buffer;
+}
+
+export function readFrame(reader: Reader): Frame {
+  const frame = {
+    flags: reader.u8(),
+    grant: reader.varint(),
+    sequence: reader.varint(),
+    mediaUs: reader.varint(),
+    durationUs: reader.varint(),
+    captureUs: reader.varint(),
+    brokerEpoch: reader.varint(),
+    payload: reader.bytes(),
+  };
+  if (frame.durationUs < 1 || frame.durationUs > 120_000 || frame.payload.length > 1100) {
+    throw new Malformed("a frame past its limits");
+  }
+  return frame;
+}
+
+export function writeFrame(writer: Writer, frame: Frame): Writer {
+  writer.u8(frame.flags).varint(frame.grant).varint(frame.sequence).varint(frame.mediaUs).varint(frame.durationUs);
+  return writer.varint(frame.captureUs).varint(frame.brokerEpoch).bytes(frame.payload);
+}

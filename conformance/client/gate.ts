@@ -1,0 +1,20 @@
+import { type Frame, LANE_B, MAX_AGE_MS } from "./frame.js";
+
+export type Verdict = "play" | "duplicate" | "fenced" | "old";
+
+/** "The last gate" of docs/protocol-listen.md. A listener has one for life, whichever server it is on. */
+export class Gate {
+  /** The last frame played. */
+  mark = { grant: 0, sequence: 0 };
+  private readonly epochs: [number, number] = [0, 0];
+
+  judge(frame: Frame, ageMs: number): Verdict {
+    const lane = frame.flags & LANE_B ? 1 : 0;
+    this.epochs[lane] = Math.max(this.epochs[lane], frame.brokerEpoch);
+    if (frame.grant < this.mark.grant || frame.brokerEpoch < this.epochs[lane]) return "fenced";
+    if (frame.grant === this.mark.grant && frame.sequence <= this.mark.sequence) return "duplicate";
+    if (ageMs >= MAX_AGE_MS) return "old";
+    this.mark = { grant: frame.grant, sequence: frame.sequence };
+    return "play";
+  }
+}

@@ -1,0 +1,79 @@
+/** The layouts of docs/protocol-listen.md. */
+import { createDecipheriv, createHash } from "node:crypto";
+import { readCertificate, verify } from "./crypto.js";
+import { readFrame } from "./frame.js";
+import { sipHash } from "./siphash.js";
+import { Malformed, Reader, Writer } from "./wire.js";
+
+export const Request = { PING: 1, COVER: 3, REST: 4, PROOF: 5, LEAVE: 6 } as const;
+export const Reply = { WELCOME: 1, PONG: 2, STANDBY: 3, MOVE: 4, CHALLENGE: 5, END: 6, PENDING: 7 } as const;
+const FEED_ALIVE = 1;
+
+const readMark = (reader: Reader) => ({ grant: reader.varint(), sequence: reader.varint() });
+export const readStandby = (reader: Reader) => ({ name: reader.text(), address: reader.address() });
+const readOptionalStandby = (reader: Reader) => (reader.u8() === Reply.STANDBY ? readStandby(reader) : undefined);
+export type Standby = ReturnType<typeof readStandby>;
+
+export const writeJoin = (token: string, receipt: Buffer): Buffer => new Writer().text(token).bytes(receipt).done();
+
+export const writePing = (askedUs: number, wantsSeat: boolean, standby: string, avoid: string): Buffer =>
+  new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).bool(false).text(standby).text(avoid).done();
+
+export const writeCover = (after: { grant: number; sequence: number }): Buffer =>
+  new Writer().u8(Request.COVER).varint(after.grant).varint(after.sequence).done();
+
+export function readWelcome(reader: Reader) {
+  return {
+    helloUs: reader.varint(),
+    roomKey: reader.raw(32),
+    tagKey: reader.raw(16),
+    joined: reader.optional(() => ({
+      generation: reader.varint(),
+      receipt: reader.bytes(),
+      ticket: { share: reader.bytes(), secret: reader.raw(32) },
+    })),
+    standby: readOptionalStandby(reader),
+  };
+}
+export type Welcome = ReturnType<typeof readWelcome>;
+
+export function readPong(reader: Reader) {
+  return {
+    askedUs: reader.varint(),
+    serverUs: reader.varint(),
+    newest: readMark(reader),
+    standby: readOptionalStandby(reader),
+  };
+}
+
+export function readReceipt(bytes: Buffer, participant: string, clusterKey: Buffer) {
+  const reader = new Reader(bytes);
+  const receipt = { roomId: reader.varint(), generation: reader.varint(), server: readCertificate(reader, clusterKey) };
+  const signed = new Writer()
+    .varint(receipt.roomId)
+    .text(participant.normalize("NFC"))
+    .varint(receipt.generation)
+    .done();
+  verify(receipt.server.key, "receipt", signed, reader.raw(64));
+  return receipt;
+}
+export type Receipt = ReturnType<typeof readReceipt>;
+
+/** Opens an `AUDIO` datagram whose type and session have been read. */
+export function openAudio(datagram: Reader, { roomKey, tagKey }: Pick<Welcome, "roomKey" | "tagKey">) {
+  const tag = datagram.u64();
+  const digest = createHash("sha256").update(datagram.buffer.subarray(datagram.at)).digest();
+  if (sipHash(tagKey, digest) !== tag) throw new Malformed("a bad tag");
+  // OpenSSL takes the block counter and the nonce as one value.
+  const cipher = createDecipheriv("chacha20", roomKey, Buffer.concat([Buffer.alloc(8), datagram.raw(8)]));
+  const body = new Reader(cipher.update(datagram.raw(datagram.left)));
+  const head = {
+    fed: (body.u8() & FEED_ALIVE) !== 0,
+    nextMs: body.varint(),
+    holdMs: body.varint(),
+    previous: readMark(body),
+  };
+  const frames = [];
+  while (body.left > 0) frames.push(readFrame(body));
+  return { head, frames };
+}

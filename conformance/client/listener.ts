@@ -1,0 +1,201 @@
+/** A listener with a standby: docs/protocol-listen.md. It does not ask for lost datagrams again. */
+import { nowMs } from "./clock.js";
+import type { Share } from "./crypto.js";
+import { Locator, Purpose, type Relay } from "./door.js";
+import type { Frame } from "./frame.js";
+import { Gate, type Verdict } from "./gate.js";
+import {
+  type Receipt,
+  Request,
+  readReceipt,
+  type Standby,
+  type Welcome,
+  writeCover,
+  writeJoin,
+} from "./listen-wire.js";
+import { Network } from "./network.js";
+import { Seat, type SeatEvents } from "./seat.js";
+import { type Address, EMPTY, type Reason } from "./wire.js";
+
+const TICK_MS = 25;
+const RENEW_COVER_MS = 400;
+const TAKE_OVER_MS = 500;
+const SEARCH_AFTER_MS = 1500;
+const DIAL_MS = 1000;
+const STANDBY_SILENCE_MS = 2800;
+const FINAL: Reason[] = ["BAD_TOKEN", "TOKEN_EXPIRED", "WRONG_ROLE", "ROOM_ENDED", "REPLACED", "REMOVED"];
+
+export interface ListenerOptions {
+  relay: Relay;
+  room: string;
+  participant: string;
+  token: string;
+  /** The cell to try first, or empty. */
+  cell: string;
+  onJoin(receipt: Receipt): void;
+  /** Every frame that arrives. Only those with the verdict `play` may be played. */
+  onFrame(frame: Frame, verdict: Verdict, atMs: number): void;
+}
+
+export class Listener {
+  /** Why it has stopped for good, if it has. */
+  ended: Reason | undefined;
+  private main: Seat | undefined;
+  private spare: Seat | undefined;
+  private candidate: Seat | undefined;
+  private cell: string;
+  private receipt = EMPTY;
+  private ticket: Share | undefined;
+  /** Whether a join of ours may have committed without our knowing. It would replace our own seat. */
+  private joinIsOpen = false;
+  private mustMove = false;
+  private mayResume = false;
+  private avoid = "";
+  private seatedMs = 0;
+  private coveredMs = 0;
+  private searchAtMs = 0;
+  private closed = false;
+  private readonly gate = new Gate();
+  private readonly network = new Network();
+  private readonly locator: Locator;
+  private readonly ticker = setInterval(() => this.tick(), TICK_MS);
+  private readonly events: SeatEvents = {
+    onWelcome: (seat, welcome) => this.welcomed(seat, welcome),
+    onStandby: (seat, standby) => this.offered(seat, standby),
+    onMove: (seat, leaveCell) => this.moved(seat, leaveCell),
+    onEnd: (seat, reason) => this.refused(seat, reason),
+    onFrame: (frame, ageMs, atMs) => this.options.onFrame(frame, this.gate.judge(frame, ageMs), atMs),
+  };
+
+  constructor(private readonly options: ListenerOptions) {
+    this.cell = options.cell;
+    this.locator = new Locator(this.network, options.relay.doors);
+    void this.search();
+  }
+
+  get server(): string | undefined {
+    return this.main?.name;
+  }
+
+  get standby(): string | undefined {
+    return this.spare?.name;
+  }
+
+  close(politely = true): void {
+    if (this.closed) return;
+    this.closed = true;
+    clearInterval(this.ticker);
+    for (const seat of [this.main, this.spare, this.candidate]) {
+      if (politely) seat?.leave();
+      else seat?.session.close();
+    }
+    this.network.close();
+  }
+
+  private tick(): void {
+    if (this.candidate && this.candidate.silentMs > DIAL_MS) this.drop(this.candidate);
+    if (this.spare && this.spare.silentMs > (this.spare.name ? STANDBY_SILENCE_MS : DIAL_MS)) this.drop(this.spare);
+    this.failOver();
+    if (this.main?.pingIsDue) this.pingServer();
+    if (this.spare?.pingIsDue) this.spare.ping(false, "", "");
+    const starvedMs = nowMs() - Math.max(this.seatedMs, this.main?.fedMs ?? 0, this.spare?.fedMs ?? 0);
+    const needsSeat = !this.main || this.mustMove || starvedMs > SEARCH_AFTER_MS;
+    if (needsSeat && !this.candidate && nowMs() > this.searchAtMs) void this.search();
+  }
+
+  private failOver(): void {
+    const { main, spare } = this;
+    if (!spare?.name) return;
+    const deliveredMs = Math.max(main?.fedMs ?? 0, this.seatedMs);
+    if (!main || (this.coveredMs > 0 && spare.fedMs - deliveredMs > TAKE_OVER_MS)) {
+      this.spare = undefined;
+      this.avoid = main?.name ?? this.avoid;
+      this.sit(spare);
+    } else if (main.overdue && nowMs() - this.coveredMs > RENEW_COVER_MS) {
+      this.coveredMs = nowMs();
+      spare.session.send(writeCover(this.gate.mark));
+    } else if (!main.overdue && this.coveredMs > 0) {
+      this.coveredMs = 0;
+      spare.session.send(Buffer.of(Request.REST));
+    }
+  }
+
+  private sit(seat: Seat): void {
+    this.main?.leave();
+    this.main = seat;
+    this.seatedMs = nowMs();
+    this.coveredMs = 0;
+    this.mustMove = false;
+    this.mayResume = true;
+    this.pingServer();
+  }
+
+  private pingServer(): void {
+    this.main?.ping(true, this.standby ?? "", this.avoid);
+  }
+
+  /** Tries its ticket once, and after that joins afresh. */
+  private async search(): Promise<void> {
+    this.searchAtMs = Number.POSITIVE_INFINITY;
+    const resume = this.mayResume;
+    this.mayResume = false;
+    const purpose = resume ? Purpose.RESUME : Purpose.JOIN;
+    const [address] = await this.locator.servers({ purpose, room: this.options.room, cell: this.cell });
+    this.searchAtMs = nowMs() + 100 + Math.random() * 400;
+    if (!address || this.closed) return;
+    this.joinIsOpen ||= !resume;
+    this.candidate = this.dial(address, resume ? this.ticket : undefined);
+  }
+
+  private dial(address: Address, ticket: Share | undefined): Seat {
+    const body = () => (ticket ? EMPTY : writeJoin(this.options.token, this.receipt));
+    return new Seat(this.network, { address, clusterKey: this.options.relay.key, ticket, body }, this.events);
+  }
+
+  private welcomed(seat: Seat, { joined, standby }: Welcome): void {
+    if (joined) {
+      const receipt = readReceipt(joined.receipt, this.options.participant, this.options.relay.key);
+      this.receipt = joined.receipt;
+      this.ticket = joined.ticket;
+      this.cell = receipt.server.cell;
+      this.joinIsOpen = false;
+      this.options.onJoin(receipt);
+    }
+    if (seat !== this.candidate) return;
+    this.candidate = undefined;
+    if (this.spare) this.drop(this.spare);
+    this.sit(seat);
+    if (standby) this.offered(seat, standby);
+  }
+
+  private offered(seat: Seat, standby: Standby): void {
+    if (seat === this.main && !this.spare) this.spare = this.dial(standby.address, this.ticket);
+  }
+
+  private moved(seat: Seat, leaveCell: boolean): void {
+    if (seat === this.spare) this.drop(seat);
+    if (seat !== this.main) return;
+    this.mustMove = true;
+    this.mayResume = !leaveCell;
+  }
+
+  private refused(seat: Seat, reason: Reason): void {
+    const byOurselves = reason === "REPLACED" && this.joinIsOpen;
+    if (FINAL.includes(reason) && !byOurselves && seat !== this.spare) {
+      this.ended = reason;
+      this.close();
+    } else {
+      this.drop(seat);
+    }
+  }
+
+  private drop(seat: Seat): void {
+    seat.leave();
+    if (seat === this.main) this.main = undefined;
+    if (seat === this.candidate) this.candidate = undefined;
+    if (seat !== this.spare) return;
+    this.spare = undefined;
+    this.coveredMs = 0;
+    this.pingServer();
+  }
+}

@@ -1,0 +1,79 @@
+/** The client, written from the documents, against real nodes. It asserts order and recovery, never a time. */
+import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Api } from "../check/api.js";
+import { Cluster, type NodeSpec, PORTS_PER_NODE, until } from "../check/cluster.js";
+import { played } from "../check/record.js";
+import { Report } from "../check/report.js";
+import { Show } from "../check/show.js";
+
+const ROOM = "Finale été/決勝 100%";
+const NODES: NodeSpec[] = [
+  { name: "core-a", roles: ["registry", "broker"], lane: "a" },
+  { name: "core-b", roles: ["broker"], lane: "b" },
+  { name: "bridge-a", roles: ["bridge", "directory"], cell: "cell-1", lane: "a" },
+  { name: "bridge-b", roles: ["bridge"], cell: "cell-1", lane: "b" },
+  { name: "voice-1", roles: ["voice"], cell: "cell-1" },
+  { name: "voice-2", roles: ["voice"], cell: "cell-1" },
+];
+
+test("a listener joins, hears the room, and comes through a hand-off and its server's death", async (t) => {
+  const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-conformance-")), NODES, await freePorts());
+  t.after(() => cluster.stop());
+  await cluster.create();
+  const api = new Api(cluster, await cluster.token("backend", "admin"));
+  await api.create(ROOM);
+  const show = new Show(cluster, api, ROOM);
+  t.after(() => show.close());
+  await show.addSpeaker("ana", true);
+  await show.addSpeaker("bo", false);
+  const hearing = await show.addListener("fan", "resident", "cell-1");
+  const fan = show.listeners.get("fan");
+  const hearsMoreOf = (speaker: string, grant: number | undefined) => {
+    const count = () => played(hearing).filter((frame) => frame.grant === grant).length;
+    const before = count();
+    return until(`${speaker} to be heard`, () => count() >= before + 25);
+  };
+
+  await hearsMoreOf("ana", (await api.grant(ROOM, "ana")).body.floor?.grant);
+  await until("the receipt's assignment to be read back", async () => {
+    return (await api.find(ROOM, "fan")).body.generation === hearing.joins.at(-1)?.generation;
+  });
+
+  const second = (await api.grant(ROOM, "bo")).body.floor?.grant;
+  await hearsMoreOf("bo", second);
+
+  await until("a standby", () => fan?.server && fan.standby);
+  const dead = fan?.server ?? "";
+  await cluster.kill([dead]);
+  await until("another server", () => fan?.server && fan.server !== dead);
+  await hearsMoreOf("bo", second);
+
+  const untimed = ["order", "bytes", "floor", "speaker fence", "durable"];
+  assert.deepEqual(
+    new Report(show.record).violations.filter(({ promise }) => untimed.includes(promise)),
+    [],
+  );
+  await cluster.kill(NODES.map(({ name }) => name));
+  await rm(cluster.dir, { recursive: true });
+});
+
+/** The first of a run of ports that nothing listens on, below those that the kernel hands out. */
+async function freePorts(): Promise<number> {
+  const count = NODES.length * PORTS_PER_NODE;
+  for (let first = 5600; ; first += count) {
+    const free = await Promise.all(Array.from({ length: count }, (_, offset) => isFree(first + offset)));
+    if (free.every(Boolean)) return first;
+  }
+}
+
+function isFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
