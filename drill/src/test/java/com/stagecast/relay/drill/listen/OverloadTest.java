@@ -45,6 +45,34 @@ class OverloadTest {
     }
 
     @Test
+    void aNetworkThatIsATenthTooSmallIsSpentOnAudio() {
+        double shareOfNeed = 0.9;
+        Show show = new Show(Scale.of(2, 2, LISTENERS_EACH), 5);
+        fill(show, 4).forEach(core -> core.audioCostNs = COST_NS * 3 / 4);
+        long needPerSecond = show.phones.size() * 50L / 3;
+        long eachNs = (long) (Timing.SECOND / (shareOfNeed * (double) needPerSecond));
+        long[] freeNs = {0};
+        show.loses = (from, to, _) -> {
+            if (!show.byAddress.containsKey(from) && !show.byAddress.containsKey(to)) {
+                return false;
+            }
+            // Random early drops, so that the same listeners do not always find the queue full.
+            long queuedNs = Math.max(0, freeNs[0] - show.world.nowNs());
+            boolean dropped = show.world.random().nextLong(100 * Timing.MS) < queuedNs;
+            freeNs[0] = show.world.nowNs() + queuedNs + (dropped ? 0 : eachNs);
+            return dropped;
+        };
+
+        show.run(10_000);
+        assertThat(meanPlayed(show)).isGreaterThan(500 * shareOfNeed * 0.75);
+        assertThat(show.moves()).isLessThan(show.phones.size() / 50);
+
+        show.loses = (_, _, _) -> false;
+        show.run(3000);
+        assertHealthy(show);
+    }
+
+    @Test
     void serversAskedForAThirdMoreThanTheyCanSendPackMoreAndStayHeard() {
         Show show = new Show(Scale.of(2, 2, LISTENERS_EACH), 4);
         List<Core> cores = fill(show, 4);
@@ -52,11 +80,7 @@ class OverloadTest {
         cores.forEach(core -> core.audioCostNs = 2 * COST_NS);
         show.run(10_000);
 
-        assertThat(show.phones.stream()
-                        .mapToLong(phone -> phone.played)
-                        .average()
-                        .orElseThrow())
-                .isGreaterThan(500 * 0.95);
+        assertThat(meanPlayed(show)).isGreaterThan(500 * 0.95);
     }
 
     @Test
@@ -86,6 +110,10 @@ class OverloadTest {
         show.run(1000);
         show.phones.forEach(Phone::startCounting);
         return cores;
+    }
+
+    private static double meanPlayed(Show show) {
+        return show.phones.stream().mapToLong(phone -> phone.played).average().orElseThrow();
     }
 
     private static void assertHealthy(Show show) {

@@ -32,6 +32,9 @@ final class Admission {
     /** A cell that cannot get the room refuses in time for the listener to try another. */
     private static final long FEED_WAIT_NS = Timing.SECOND;
 
+    /** After an outage that all cells shared, those who were looking for a better one must find their own back first. */
+    private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
+
     /** Those who are turned away are given turns this far apart: a rush at about the pace that it can be served. */
     private static final long RUSH_TURN_NS = Timing.SECOND / 2500;
 
@@ -39,7 +42,11 @@ final class Admission {
     private static final long FULL_TURN_NS = Timing.SECOND / 500;
 
     private static final long SOONEST_TURN_NS = 200 * Timing.MS;
-    private static final long LATEST_TURN_NS = 8 * Timing.SECOND;
+    private static final long LATEST_RUSH_TURN_NS = 1500 * Timing.MS;
+    private static final long LATEST_TURN_NS = 5 * Timing.SECOND;
+
+    /** In a rejoin a server is full for a moment, of seats that are about to be replaced. */
+    private static final long FULL_FOR_NS = 2 * Timing.SECOND;
 
     private final Env env;
     private final NodeContext context;
@@ -51,6 +58,7 @@ final class Admission {
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
     private long lastTurnNs;
+    private long roomNs; // when the server last had room
 
     /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
     interface Applicant {
@@ -90,12 +98,14 @@ final class Admission {
     /** 0 if a join can be taken, given how many hellos are being decrypted, and otherwise how long until its turn. */
     long busyForNs(int opening) {
         long nowNs = env.nowNs();
-        boolean full = seats.isFull() || fanOut.isBehind(nowNs);
-        if (!full && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
+        if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
-        long turnNs = lastTurnNs + (full ? FULL_TURN_NS : RUSH_TURN_NS);
-        lastTurnNs = Math.clamp(turnNs, nowNs + SOONEST_TURN_NS, nowNs + LATEST_TURN_NS);
+        boolean lasting = nowNs - roomNs > FULL_FOR_NS;
+        long turnNs = lastTurnNs + (lasting ? FULL_TURN_NS : RUSH_TURN_NS);
+        long latestNs = nowNs + (lasting ? LATEST_TURN_NS : LATEST_RUSH_TURN_NS);
+        // Past the last turn, a second line is dealt over the same stretch of time.
+        lastTurnNs = turnNs > latestNs ? nowNs + SOONEST_TURN_NS : Math.max(turnNs, nowNs + SOONEST_TURN_NS);
         return lastTurnNs - nowNs;
     }
 
@@ -140,11 +150,16 @@ final class Admission {
 
     /** Moves on the joins that wait for a feed. */
     void step(long nowNs) {
+        roomNs = isFull(nowNs) ? roomNs : nowNs;
         if (!unfed.isEmpty()) {
             List<Unfed> waiting = unfed;
             unfed = new ArrayList<>();
             waiting.forEach(join -> commit(join, nowNs));
         }
+    }
+
+    private boolean isFull(long nowNs) {
+        return seats.isFull() || fanOut.isBehind(nowNs);
     }
 
     private @Nullable Checked check(JoinRequest request, long wallMs) {
@@ -192,7 +207,8 @@ final class Admission {
         if (seat.state != Seat.State.JOINING) {
             return;
         }
-        if (seats.audiences.isFeedAlive(seat.pass.room())) {
+        boolean settled = join.receipt() == null || nowNs - seat.audience.outageNs >= AFTER_OUTAGE_NS;
+        if (settled && seats.audiences.isFeedAlive(seat.pass.room())) {
             seat.claim = roster.join(seat.pass.room(), seat.pass.participant(), join.receipt(), seat);
         } else if (nowNs >= join.untilNs()) {
             seats.close(seat, Reason.UNAVAILABLE);

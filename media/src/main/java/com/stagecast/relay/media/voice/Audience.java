@@ -22,6 +22,11 @@ final class Audience {
 
     long usedNs;
     long fedNs;
+    long unfedSinceNs;
+
+    /** When the feed was last seen to be out. */
+    long outageNs;
+
     long dueNs;
     boolean ended;
 

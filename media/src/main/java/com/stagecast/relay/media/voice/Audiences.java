@@ -21,6 +21,9 @@ final class Audiences {
     /** Outlasts every frame in flight, so a room that is opened again cannot repeat or reorder one. */
     private static final long LINGER_NS = 2 * Timing.SECOND;
 
+    /** Longer than a subscription takes to start. */
+    private static final long OUTAGE_NS = 200 * Timing.MS;
+
     private final Env env;
     private final Mesh mesh;
     private final CellFeed feed;
@@ -124,6 +127,10 @@ final class Audiences {
         audience.release(nowNs);
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
+        audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
+        if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
+            audience.outageNs = nowNs;
+        }
         audience.dueNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
     }
 }

@@ -24,6 +24,8 @@ final class FanOut {
     /** Deliveries that the server had no time for. */
     final Counter skipped;
 
+    final Congestion congestion;
+
     private final Env env;
     private final Bundling bundling;
     private final Queue<Wave> playing = new ArrayDeque<>();
@@ -48,6 +50,7 @@ final class FanOut {
         deliveries = env.counters().get("deliveries_total");
         datagrams = env.counters().get("audio_datagrams_total");
         skipped = env.counters().dropped("no_time_to_send");
+        congestion = new Congestion(env.counters());
         beacons = env.counters().get("beacons_total");
     }
 
@@ -91,9 +94,9 @@ final class FanOut {
         return lagNs(nowNs) > 0 && bundling.isAtMost();
     }
 
-    /** Whether it is behind, or is about to be. */
+    /** Whether it is behind or about to be, or its network is saturated. */
     boolean isBusy(long nowNs) {
-        return isBehind(nowNs) || bundling.isExhausted();
+        return isBehind(nowNs) || bundling.isExhausted() || congestion.isCongested(nowNs);
     }
 
     /**
@@ -125,6 +128,7 @@ final class FanOut {
             env.send(peers[i], cipher.copyFor(seat.session.id(), seat.tagHigh, seat.tagLow), length);
         }
         deliveries.add((next - from) * seats.size());
+        congestion.onSent((next - from) * seats.size());
         (next == from ? beacons : datagrams).add(seats.size());
         return next;
     }

@@ -39,6 +39,8 @@ final class RemoteSeat extends Seat {
     private long leaseEndNs;
     private long coverEndNs;
     private long spentUntilNs;
+    private int missed;
+    private long missedAtNs;
     private boolean wantsRepeats;
     private @Nullable Address challenged;
     private long challenge;
@@ -172,9 +174,15 @@ final class RemoteSeat extends Seat {
     }
 
     private void onResend(Request.Resend resend, long nowNs) {
-        // An overloaded server loses datagrams itself, and repairing those would only make it lose more.
-        if (server.fanOut.isBehind(nowNs)) {
-            server.env.counters().dropped("resend_while_behind").increment();
+        long most = Math.min(nowNs - missedAtNs, Timing.SECOND) * Congestion.MISSED_PER_SECOND / Timing.SECOND;
+        long fresh = Math.clamp((long) resend.missed() - missed, 0, most);
+        if (fresh > 0) {
+            missed = resend.missed();
+            missedAtNs = nowNs;
+            server.fanOut.congestion.onMissed(fresh, nowNs);
+        }
+        if (server.fanOut.isBusy(nowNs)) {
+            server.env.counters().dropped("resend_while_busy").increment();
         } else {
             server.env.counters().get("resends_total").increment();
             spentUntilNs += COST_NS * audience.broadcast.catchUp(this, resend.after(), resend.upTo(), nowNs);

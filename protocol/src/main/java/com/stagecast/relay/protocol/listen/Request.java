@@ -34,11 +34,15 @@ public sealed interface Request {
         }
     }
 
-    /** Asks for the frames after one mark, up to and with another. */
-    record Resend(Mark after, Mark upTo) implements Request {
+    /**
+     * Asks for the frames after one mark, up to and with another.
+     *
+     * @param missed how many of the frames that this session was sent never came, in all
+     */
+    record Resend(Mark after, Mark upTo, int missed) implements Request {
         @Override
         public Writer write(Writer out) {
-            return upTo.write(after.write(out.u8(2)));
+            return upTo.write(after.write(out.u8(2))).varint(missed);
         }
     }
 
@@ -79,7 +83,7 @@ public sealed interface Request {
     static Request read(Reader in) {
         return switch (in.u8()) {
             case 1 -> new Ping(in.varint(), in.bool(), in.bool(), in.text(), in.text());
-            case 2 -> new Resend(Mark.read(in), Mark.read(in));
+            case 2 -> new Resend(Mark.read(in), Mark.read(in), in.count());
             case 3 -> new Cover(Mark.read(in));
             case 4 -> new Rest();
             case 5 -> new Proof(in.u64());

@@ -29,9 +29,7 @@ final class Failover {
     private static final long PING_ALONE_AFTER_NS = 60 * Timing.MS;
     private static final long PING_AGAIN_AFTER_NS = 500 * Timing.MS;
 
-    private static final int QUICK_COVERS = 24;
-    private static final int QUICK_COVERS_IN_SILENCE = 12;
-    private static final long QUICK_COVER_NS = 12 * Timing.MS;
+    private static final long QUICK_COVER_NS = 15 * Timing.MS;
     private static final long COVER_AGAIN_NS = 25 * Timing.MS;
     private static final long LONGEST_COVER_AGAIN_NS = Timing.SECOND;
     private static final long RENEW_COVER_NS = Request.COVER_MS * Timing.MS * 2 / 5;
@@ -41,6 +39,7 @@ final class Failover {
     private long owedByNs;
     private boolean inDoubt;
     private long doubtedNs;
+    private long restedNs;
     private long patientUntilNs;
     private long soundAgainNs;
     private long failedSinceNs;
@@ -90,7 +89,8 @@ final class Failover {
         } else if (server == null || moving) {
             return true;
         }
-        boolean failed = failedSinceNs != 0 && nowNs - failedSinceNs >= FAILED_AFTER_NS;
+        long proofNs = standby.isBusy() || gate.isLossy(nowNs) ? TAKE_OVER_AFTER_NS : FAILED_AFTER_NS;
+        boolean failed = failedSinceNs != 0 && nowNs - failedSinceNs >= proofNs;
         return failed
                 ? nowNs - standby.soundSinceNs() >= TAKE_OVER_AFTER_NS
                 : nowNs - Math.max(levelNs, standby.soundSinceNs()) >= TAKE_OVER_FROM_LAGGARD_NS;
@@ -104,11 +104,15 @@ final class Failover {
             levelNs = nowNs;
         }
         if (server != null && standby != null && !moving && isNoBetter(standby, server)) {
-            rest(standby);
+            rest(standby, nowNs);
             patientUntilNs = nowNs + PATIENT_FOR_NS;
         }
-        if (server != null && !moving && !inDoubt && (nowNs < patientUntilNs || server.isBusy())) {
-            long waitUntilNs = Math.max(server.promisedByNs(), server.audioNs()) + PATIENCE_NS;
+        if (!inDoubt && standby != null && standby.isPlaying(nowNs)) {
+            restAgain(standby, nowNs);
+        }
+        long patienceNs = server == null || moving || inDoubt ? 0 : patienceNs(server, nowNs);
+        if (server != null && patienceNs > 0) {
+            long waitUntilNs = Math.max(server.promisedByNs(), server.audioNs()) + patienceNs;
             owed = nowNs < patientUntilNs ? Mark.NONE : owed;
             waitUntilNs = Math.min(waitUntilNs, owedByNs(server));
             if (nowNs < waitUntilNs && !server.isUnfed(nowNs)) {
@@ -121,28 +125,47 @@ final class Failover {
         }
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
         if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
-            rest(standby);
+            rest(standby, nowNs);
         }
         long dueNs = Math.min(server.promisedByNs(), owedByNs(server));
         return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
     }
 
     /**
-     * Whether a server that has sent again since it fell into doubt is as good as its standby. Then the trouble is a
-     * shortage, in the cell or on this device, and two streams would make it worse.
+     * Whether a server that has sent again since it fell into doubt is as good as its standby. Then the trouble is loss
+     * on the way, or a shortage in the cell or on this device, and two streams would make it worse.
      */
     private boolean isNoBetter(Line standby, Line server) {
-        return inDoubt
-                && server.audioNs() > doubtedNs
-                && standby.audioNs() > doubtedNs
-                && (standby.isLate() || (standby.isBusy() && !server.isLate() && failedSinceNs == 0));
+        if (!inDoubt || server.audioNs() <= doubtedNs) {
+            return false;
+        }
+        boolean standbyAnswered = standby.audioNs() > doubtedNs;
+        boolean wasLoss = server.missedNs() > doubtedNs && !standby.newest.isAfter(server.newest);
+        return (standbyAnswered && standby.isLate())
+                || (failedSinceNs == 0 && (wasLoss || (standbyAnswered && standby.isBusy())));
+    }
+
+    /** On a lossy link, one missing bundle is no reason to ask for a second stream. */
+    private long patienceNs(Line server, long nowNs) {
+        if (nowNs < patientUntilNs || server.isBusy()) {
+            return server.isBusy() && gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS;
+        }
+        return gate.isLossy(nowNs) ? server.holdNs() : 0;
     }
 
     private long owedByNs(Line server) {
         return owed.isAfter(server.newest) ? owedByNs : Long.MAX_VALUE;
     }
 
-    private void rest(@Nullable Line standby) {
+    /** A standby that plays on has missed the word. */
+    private void restAgain(Line standby, long nowNs) {
+        if (standby.audioNs() - restedNs > standby.rttNs() + standby.slackNs()) {
+            rest(standby, nowNs);
+        }
+    }
+
+    private void rest(@Nullable Line standby, long nowNs) {
+        restedNs = nowNs;
         inDoubt = false;
         if (standby != null) {
             standby.send(new Request.Rest());
@@ -160,6 +183,7 @@ final class Failover {
             // A ping finds out whether our address has changed or our seat has ended. But a server that is merely
             // late must not get thousands of them, and a standby notices a new address just as well.
             long waitNs = standby == null ? PING_ALONE_AFTER_NS : PING_AFTER_NS;
+            waitNs *= server.isBusy() ? 2 : 1;
             long scatteredNs = server.promisedByNs() + waitNs + Math.floorMod(server.id, waitNs);
             server.pingBy(Math.max(scatteredNs, server.pongedNs() + PING_AGAIN_AFTER_NS));
         }
@@ -186,10 +210,11 @@ final class Failover {
      */
     private long coverAgainNs(@Nullable Line server, Line standby, long nowNs) {
         boolean overdueInSilence = coversUnanswered > 0 && (server == null || server.audioNs() <= doubtedNs);
-        int quick = gate.isLossy(nowNs) ? QUICK_COVERS : overdueInSilence ? QUICK_COVERS_IN_SILENCE : 0;
-        int slow = coversUnanswered++ - quick;
-        return slow < 0
-                ? QUICK_COVER_NS
-                : Math.min(standby.rttNs() + (COVER_AGAIN_NS << Math.min(slow, 6)), LONGEST_COVER_AGAIN_NS);
+        if ((gate.isLossy(nowNs) || overdueInSilence) && (server == null || !server.isBusy()) && gate.mayAsk(0)) {
+            coversUnanswered = 1;
+            return QUICK_COVER_NS;
+        }
+        long backOffNs = COVER_AGAIN_NS << Math.min(coversUnanswered++, 6);
+        return Math.min(standby.rttNs() + backOffNs, LONGEST_COVER_AGAIN_NS);
     }
 }

@@ -30,6 +30,14 @@ final class Gate {
     /** On a shorter link than this, frames that are too old to ask for mean a slow device, which repeats would swamp. */
     private static final long NEAR_RTT_NS = 70 * Timing.MS;
 
+    /** A request for help is earned by this many audio datagrams, so that help never swamps the audio that it serves. */
+    private static final int DATAGRAMS_PER_REQUEST = 5;
+
+    private static final int MOST_REQUESTS_SAVED = 32;
+
+    /** Repair leaves these, so that a listener who has been repairing can still reach its standby through a burst. */
+    private static final int KEPT_FOR_COVER = 12;
+
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     private final Env env;
@@ -37,6 +45,7 @@ final class Gate {
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long askAtNs = Long.MAX_VALUE;
     private boolean askedBefore;
+    private int credit = MOST_REQUESTS_SAVED * DATAGRAMS_PER_REQUEST;
     private long lossyUntilNs;
     private long repeatsUntilNs;
     private @Nullable Frame last;
@@ -60,6 +69,15 @@ final class Gate {
         return nowNs < lossyUntilNs;
     }
 
+    /** Spends the right to one request for help, if more than the given number would be left. */
+    boolean mayAsk(int keeping) {
+        if (credit < (keeping + 1) * DATAGRAMS_PER_REQUEST) {
+            return false;
+        }
+        credit -= DATAGRAMS_PER_REQUEST;
+        return true;
+    }
+
     /** Whether the link loses datagrams and is too long to count on asking for them. */
     boolean wantsRepeats(long nowNs) {
         return nowNs < repeatsUntilNs;
@@ -74,16 +92,20 @@ final class Gate {
             return;
         }
         AudioHead head = AudioHead.read(body);
+        credit = Math.min(credit + 1, MOST_REQUESTS_SAVED * DATAGRAMS_PER_REQUEST);
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
         boolean missedOne = played > 0
                 && head.previous().isAfter(from.seen)
                 && head.previous().isAfter(mark());
-        lossyUntilNs = missedOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
+        if (head.previous().isAfter(from.seen) && from.isPlaying(nowNs) && !from.seen.equals(Mark.NONE)) {
+            lossyUntilNs = nowNs + REMEMBER_LOSS_NS;
+            from.onMissed(head.previous().sequence() - from.seen.sequence(), nowNs);
+        }
         if (body.remaining() > 0) {
             datagrams++;
-            inTime = offerAll(from, head.previous(), missedOne, body, nowNs);
+            inTime = offerAll(from, head, missedOne, body, nowNs);
         } else if (inTime && head.previous().isAfter(from.newest)) {
             from.newest = head.previous();
             announced = missedOne ? head.previous() : announced;
@@ -133,15 +155,19 @@ final class Gate {
     long repair(@Nullable Line server, @Nullable Line other, long nowNs) {
         Mark upTo = sequencer.behindLastHole();
         upTo = upTo == null && announced.isAfter(mark()) ? announced : upTo;
-        if (upTo == null || server == null) {
+        if (upTo == null || server == null || server.isBusy()) {
             askAtNs = Long.MAX_VALUE;
             askedBefore = false;
+            announced = Mark.NONE;
         } else if (askAtNs == Long.MAX_VALUE) {
             askAtNs = nowNs + FIRST_ASK_NS;
         } else if (nowNs >= askAtNs) {
-            server.send(new Request.Resend(mark(), upTo));
-            if (askedBefore && other != null) {
-                other.send(new Request.Resend(mark(), upTo));
+            // What is kept back from repeats is there for the first request of the next hole.
+            if (mayAsk(KEPT_FOR_COVER + (askedBefore ? 2 : 0))) {
+                server.send(new Request.Resend(mark(), upTo, server.missed()));
+            }
+            if (askedBefore && other != null && !other.isBusy() && mayAsk(MOST_REQUESTS_SAVED - 6)) {
+                other.send(new Request.Resend(mark(), upTo, other.missed()));
             }
             announced = askedBefore ? Mark.NONE : announced;
             askedBefore = true;
@@ -164,8 +190,8 @@ final class Gate {
     }
 
     /** Says whether the last of the frames was in time. */
-    private boolean offerAll(Line from, Mark first, boolean missedOne, Reader body, long nowNs) {
-        Mark previous = first;
+    private boolean offerAll(Line from, AudioHead head, boolean missedOne, Reader body, long nowNs) {
+        Mark previous = head.previous();
         boolean inTime = false;
         while (body.remaining() > 0) {
             Frame frame = Frame.read(body, from.clock, nowNs);
@@ -175,12 +201,12 @@ final class Gate {
             inTime = !frame.isTooOld(nowNs);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
-                long waitNs = leftNs > from.rttNs() ? leftNs : Math.min(leftNs, REORDER_NS);
+                long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
                 Sequencer.Verdict verdict =
                         sequencer.offer(frame, previous, nowNs + Math.min(waitNs, patienceNs(frame)));
                 repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
                 long bestRttNs = from.clock.bestRttNs();
-                if (missedOne && bestRttNs > NEAR_RTT_NS && leftNs / 2 < bestRttNs) {
+                if (missedOne && !head.busy() && bestRttNs > NEAR_RTT_NS && leftNs / 2 < bestRttNs) {
                     repeatsUntilNs = nowNs + REMEMBER_LOSS_NS;
                 }
                 from.newest = place.isAfter(from.newest) ? place : from.newest;

@@ -37,6 +37,8 @@ final class Line {
     private static final long NEAR_RTT_NS = 20 * Timing.MS;
     private static final long LONGEST_SLACK_NS = 115 * Timing.MS;
 
+    private static final int MOST_MISSED_AT_ONCE = 20;
+
     final long id;
     final Address address;
     final long dialedNs;
@@ -69,6 +71,9 @@ final class Line {
     private long soundSinceNs;
     private long holdNs;
     private long audioNs;
+    private int missed;
+    private long missedNs;
+    private boolean promising;
     private boolean feedAlive = true;
     private boolean hasSounded;
     private boolean busy;
@@ -161,14 +166,39 @@ final class Line {
         return hasSounded;
     }
 
+    /** Whether it is sending us every frame, as a standby does only while it covers. */
+    boolean isPlaying(long nowNs) {
+        return promising && nowNs - audioNs < Timing.MAX_AGE_NS;
+    }
+
+    /** What it sent to our old address says nothing about the link. */
+    void onChallenge(long nonce) {
+        promising = false;
+        send(new Request.Proof(nonce));
+    }
+
+    /** Frames that it sent never came. The count is a difference of sequences, which may have jumped. */
+    void onMissed(long frames, long nowNs) {
+        missed = (int) Math.min(Integer.MAX_VALUE, missed + Math.max(1, Math.min(frames, MOST_MISSED_AT_ONCE)));
+        missedNs = nowNs;
+    }
+
+    int missed() {
+        return missed;
+    }
+
+    long missedNs() {
+        return missedNs;
+    }
+
     /** When the last audio datagram came, in time or not. */
     long audioNs() {
         return audioNs;
     }
 
-    /** Whether that datagram said that the server is busy. */
+    /** Whether that datagram said that the server is busy, and is recent. */
     boolean isBusy() {
-        return busy;
+        return busy && env.nowNs() - audioNs < Timing.SECOND;
     }
 
     /** Whether that datagram was too old to play. */
@@ -255,6 +285,7 @@ final class Line {
         stampUs = datagramStampUs;
         heardNs = nowNs;
         audioNs = nowNs;
+        promising = head.nextMs() > 0;
         busy = head.busy();
         late = !inTime;
         if (inTime) {
@@ -287,7 +318,7 @@ final class Line {
     void ping(Request.Ping ping, long nowNs) {
         send(ping);
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
-        pingAtNs = nowNs + (busy ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, LONGEST_PING_AGAIN_NS));
+        pingAtNs = nowNs + (isBusy() ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, LONGEST_PING_AGAIN_NS));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }
 

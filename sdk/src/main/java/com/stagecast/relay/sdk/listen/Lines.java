@@ -15,6 +15,7 @@ final class Lines {
     private static final long ASK_FOR_STANDBY_NS = 500 * Timing.MS;
 
     private final Env env;
+    private final Gate gate;
     private @Nullable Line server;
     private @Nullable Line standby;
     private @Nullable Line former;
@@ -22,8 +23,9 @@ final class Lines {
     private String failed = "";
     private boolean askedForRepeats;
 
-    Lines(Env env) {
+    Lines(Env env, Gate gate) {
         this.env = env;
+        this.gate = gate;
     }
 
     @Nullable
@@ -115,13 +117,14 @@ final class Lines {
     }
 
     /** Renews the leases, and returns when to call again. */
-    long onTick(boolean wantsRepeats, long nowNs) {
+    long onTick(long nowNs) {
+        boolean wantsRepeats = gate.wantsRepeats(nowNs);
+        long deadAfterNs = (gate.isLossy(nowNs) ? 3 : 1) * STANDBY_DEAD_AFTER_NS;
         if (former != null && nowNs >= formerUntilNs) {
             hangUp(former);
             former = null;
         }
-        if (standby != null
-                && (standby.hasWaitedInVain(nowNs) || standby.unansweredNs(nowNs) >= STANDBY_DEAD_AFTER_NS)) {
+        if (standby != null && (standby.hasWaitedInVain(nowNs) || standby.unansweredNs(nowNs) >= deadAfterNs)) {
             hangUp(standby);
             drop(standby, nowNs);
         }

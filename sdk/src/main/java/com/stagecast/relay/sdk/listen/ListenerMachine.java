@@ -5,7 +5,6 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Reply;
-import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -56,7 +55,7 @@ public final class ListenerMachine implements Machine {
         this.events = events;
         sleepWatch = new SleepWatch(env);
         gate = new Gate(env);
-        lines = new Lines(env);
+        lines = new Lines(env, gate);
         failover = new Failover(gate);
         search = new Search(env, relay, token, options, this::onSetback);
     }
@@ -196,7 +195,7 @@ public final class ListenerMachine implements Machine {
         } else if (reply instanceof Reply.Move move && line == lines.server()) {
             startMove(move.leaveCell(), nowNs);
         } else if (reply instanceof Reply.Challenge challenge) {
-            line.send(new Request.Proof(challenge.nonce()));
+            line.onChallenge(challenge.nonce());
             lines.onNewAddress(line);
             failover.coverAfresh();
         } else if (reply instanceof Reply.End end) {
@@ -286,7 +285,7 @@ public final class ListenerMachine implements Machine {
         Line server = lines.server();
         long nextNs = failover.onTick(server, standby, movingInCell, nowNs);
         nextNs = Math.min(nextNs, repair(nowNs));
-        nextNs = Math.min(nextNs, lines.onTick(gate.wantsRepeats(nowNs), nowNs));
+        nextNs = Math.min(nextNs, lines.onTick(nowNs));
         boolean hears = (server != null && server.hasSounded() && failover.isSound(server, nowNs))
                 || (standby != null && failover.isInDoubt() && standby.isSound(nowNs));
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;

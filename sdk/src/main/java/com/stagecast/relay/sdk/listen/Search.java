@@ -105,16 +105,18 @@ final class Search implements Locator.Events {
         return ticket == null ? null : new Line(env, relay.trust(), standby.address(), standby.name(), greet(true));
     }
 
-    /** Sets what to look for, and a server that will not do. A join whose hello has gone is seen through. */
+    /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
     void pursue(Goal newGoal, @Nullable Address notThis, long nowNs) {
         skipped = notThis;
-        if (newGoal == goal || (line != null && line.hasSaidHello())) {
+        boolean seeThrough =
+                line != null && line.hasSaidHello() && (newGoal != Goal.NONE || candidateCell.equals(cell));
+        if (newGoal == goal || seeThrough) {
             return;
         }
         failures = newGoal == Goal.NONE ? 0 : failures;
         askAtNs = newGoal == Goal.NONE ? Long.MAX_VALUE : failures == 0 ? nowNs : nowNs + pauseNs(0);
         goal = newGoal;
-        line = null;
+        hangUp();
         locator.stop();
     }
 
