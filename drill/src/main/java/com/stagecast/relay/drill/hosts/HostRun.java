@@ -72,6 +72,7 @@ public final class HostRun implements Premises {
         dir = new ClusterDir(Files.createDirectories(work).toAbsolutePath().resolve(host + "-" + startMs));
         if (!dir.exists()) {
             Disks.copy(HostSecrets.of(planFolder, host).path().toRealPath(), dir.path());
+            Disks.sync(dir.path());
         }
     }
 

@@ -125,6 +125,11 @@ public final class Disks {
         }
     }
 
+    /** Makes a folder's files survive a power cut. */
+    public static void sync(Path folder) throws IOException {
+        run(List.of("sync", "--file-system", "--", folder.toString()));
+    }
+
     private static void run(List<String> command) throws IOException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
