@@ -47,6 +47,9 @@ public final class DirectoryBench implements Callable<Integer> {
     private static final int MEMBERS = 3;
     private static final int PATIENCE_S = 60;
 
+    /** A full directory outgrows the small heap that the nodes of a crowded machine are held to. */
+    private static final Jvm MEMBER_JVM = Jvm.LOADED.with("-XX:SoftMaxHeapSize=1g");
+
     @Option(names = "--listeners", description = "Default: ${DEFAULT-VALUE}.")
     private int listeners = 200_000;
 
@@ -95,7 +98,7 @@ public final class DirectoryBench implements Callable<Integer> {
     private void start(ClusterDir dir, LocalCluster cluster) throws IOException, InterruptedException {
         ClusterFile file = dir.read();
         for (NodeConfig member : file.nodes(Role.DIRECTORY)) {
-            members.put(member, cluster.start(member.name(), Jvm.LOADED.owned()));
+            members.put(member, cluster.start(member.name(), MEMBER_JVM.owned()));
         }
         JwksTokens tokens = new JwksTokens(dir.minter().jwks());
         for (NodeConfig server : file.nodes(Role.VOICE)) {
