@@ -31,7 +31,7 @@ We had expected a rejoin to cost what a join does. It costs two claims, since th
 so a first join and a leave are still O(log n) in the directory; that is the price of paged lists.
 
 At first an entry was sent as soon as there was anything to send. That is the best for one join and for a stampede, and the worst in between: with 12,000 listeners arriving at six cells, the directories spent 8 cores on 13,836 entries of one join each.
-Entries that are not full now wait for a 25 ms pace.
+An entry now waits for a 25 ms pace, unless 32 batches are queued (feafdf3).
 
 ## What the simulation found
 
