@@ -28,8 +28,8 @@ export class Api {
     this.ports = cluster.named("registry").map((name) => cluster.port(name) + 2);
   }
 
-  create(room: string): Promise<Call> {
-    return this.recorded({ kind: "create", room }, "POST", "/v1/rooms", { room });
+  create(room: string, handoff = "barrier"): Promise<Call> {
+    return this.recorded({ kind: "create", room }, "POST", "/v1/rooms", { room, handoff });
   }
 
   grant(room: string, participant: string, key: string = randomUUID()): Promise<Call> {

@@ -30,6 +30,7 @@ export const NODES: NodeSpec[] = [
 export interface Stage {
   cluster: Cluster;
   api: Api;
+  room: string;
   random: Random;
   handOff(): Promise<unknown>;
 }
@@ -37,7 +38,7 @@ export interface Stage {
 type Target = (stage: Stage) => Promise<string[]> | string[];
 type Action = (stage: Stage, nodes: string[]) => Promise<void>;
 
-export interface Plan {
+interface Plan {
   name: string;
   target: Target;
   action: Action;
@@ -68,10 +69,18 @@ async function leaderOf(cluster: Cluster, members: string[]): Promise<string[]> 
   return leaders;
 }
 
+/** The server of the cell's SDK listener, so that the fault is felt, or any if that listener has left the cell. */
+async function serverInUse({ cluster, api, random, room }: Stage, cell: string): Promise<string[]> {
+  const servers = cluster.named("voice", cell);
+  const any = random.pick(servers);
+  const { body } = await api.find(room, `sdk-${cell}`);
+  return [servers.find((name) => name === body.server) ?? any];
+}
+
 const broker: Target = async (stage) => [stage.random.pick(await slotHolders(stage))];
 const bridge: Target = ({ cluster, random }) => [random.pick(cluster.named("bridge", "cell-1"))];
-const voice: Target = ({ cluster, random }) => [random.pick(cluster.named("voice", "cell-1"))];
-const voiceAndBridge: Target = ({ random }) => [`${random.pick(CELLS.slice(1))}-${random.pick(LANES)}`];
+const voice: Target = (stage) => serverInUse(stage, "cell-1");
+const voiceAndBridge: Target = (stage) => serverInUse(stage, stage.random.pick(CELLS.slice(1)));
 const registryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("registry"));
 const directoryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("directory", "cell-1"));
 const allControl: Target = ({ cluster }) => controlNodes(cluster);
@@ -127,7 +136,7 @@ const killInHandOff: Action = async (stage, nodes) => {
   await Promise.all([stage.handOff(), sleep(stage.random.between(0, 400)).then(() => kill(stage, nodes))]);
 };
 
-export const PLANS: Plan[] = [
+const PLANS: Plan[] = [
   { name: "kill a broker", target: broker, action: kill },
   { name: "pause a broker", target: broker, action: pause },
   { name: "pause a broker over a hand-off", target: broker, action: pauseOverHandOff },
@@ -150,5 +159,24 @@ export const PLANS: Plan[] = [
   { name: "roll back a directory's leader", target: directoryLeader, action: rollBack },
   { name: "kill every control node", target: allControl, action: kill },
   { name: "pause both brokers over a hand-off", target: slotHolders, action: pauseOverHandOff, beyondPromise: true },
-  { name: "kill a whole cell", target: wholeCell, action: kill, beyondPromise: true },
 ];
+
+/** It comes last, since the cell's listeners do not come back to feel later faults. */
+const LAST_PLAN: Plan = { name: "kill a whole cell", target: wholeCell, action: kill, beyondPromise: true };
+
+export interface Script {
+  handoff: "barrier" | "fast";
+  plans(random: Random): Plan[];
+}
+
+export const ORDINARY: Script = { handoff: "barrier", plans: (random) => [...random.shuffled(PLANS), LAST_PLAN] };
+
+/** What the documents say the relay cannot bear, to show that the check sees promises break. */
+export const SABOTAGE: Script = {
+  handoff: "fast",
+  plans: () => [
+    { name: "pause a voice server over a fast hand-off", target: voice, action: pauseOverHandOff },
+    { name: "kill both brokers", target: slotHolders, action: kill },
+    { name: "roll back every control node", target: allControl, action: rollBack },
+  ],
+};

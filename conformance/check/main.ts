@@ -3,16 +3,17 @@ import { mkdtemp, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
+import { ORDINARY, SABOTAGE } from "./faults.js";
 import { Report } from "./report.js";
 import { run } from "./run.js";
 
 const { values, positionals } = parseArgs({
-  options: { port: { type: "string", default: "5000" } },
+  options: { port: { type: "string", default: "5000" }, sabotage: { type: "boolean" } },
   allowPositionals: true,
 });
 const [firstPort = 0, ...seeds] = [values.port, ...positionals].map(Number);
 if (seeds.length === 0 || ![firstPort, ...seeds].every(Number.isInteger)) {
-  console.error("Usage: npm run check -- [--port FIRST] SEED...");
+  console.error("Usage: npm run check -- [--port FIRST] [--sabotage] SEED...");
   process.exit(2);
 }
 
@@ -23,7 +24,7 @@ let failed = false;
 for (const seed of seeds) {
   const dir = await mkdtemp(join(tmpdir(), `stagecast-check-${seed}-`));
   console.log(`Seed ${seed}; the cluster's files, its logs and the record are in ${dir}`);
-  const record = await run(seed, dir, firstPort);
+  const record = await run(seed, values.sabotage ? SABOTAGE : ORDINARY, dir, firstPort);
   await writeFile(join(dir, "record.json"), JSON.stringify(record));
   const report = new Report(record);
   console.log(report.toString());

@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "../client/clock.js";
 import { Api, roomPath } from "./api.js";
 import { Cluster, until } from "./cluster.js";
-import { CELLS, controlNodes, NODES, PLANS, type Stage, takeImages } from "./faults.js";
+import { CELLS, controlNodes, NODES, type Script, type Stage, takeImages } from "./faults.js";
 import { Random } from "./random.js";
 import { played, type Record, type RoomEvent } from "./record.js";
 import { Show } from "./show.js";
@@ -25,6 +25,7 @@ class Run {
 
   constructor(
     private readonly seed: number,
+    private readonly script: Script,
     private readonly cluster: Cluster,
     private readonly api: Api,
   ) {
@@ -60,7 +61,7 @@ class Run {
   }
 
   private async open(): Promise<void> {
-    await this.api.create(ROOM);
+    await this.api.create(ROOM, this.script.handoff);
     await takeImages(this.cluster);
     for (const name of SPEAKERS) await this.show.addSpeaker(name, name.startsWith("stubborn"));
     await this.handOff(new Random(`${this.seed} first`));
@@ -107,8 +108,8 @@ class Run {
   private async injectFaults(): Promise<void> {
     const { cluster, api } = this;
     const random = new Random(`${this.seed} faults`);
-    const stage: Stage = { cluster, api, random, handOff: () => this.handOff(random) };
-    for (const { name, target, action, beyondPromise = false } of random.shuffled(PLANS)) {
+    const stage: Stage = { cluster, api, room: ROOM, random, handOff: () => this.handOff(random) };
+    for (const { name, target, action, beyondPromise = false } of this.script.plans(random)) {
       const nodes = await target(stage);
       const fault = { name, nodes, beyondPromise, startMs: nowMs(), endMs: Number.MAX_VALUE };
       this.show.record.faults.push(fault);
@@ -148,11 +149,11 @@ class Run {
   }
 }
 
-export async function run(seed: number, dir: string, firstPort: number): Promise<Record> {
+export async function run(seed: number, script: Script, dir: string, firstPort: number): Promise<Record> {
   const cluster = new Cluster(dir, NODES, firstPort);
   try {
     await cluster.create();
-    return await new Run(seed, cluster, new Api(cluster, await cluster.token("backend", "admin"))).play();
+    return await new Run(seed, script, cluster, new Api(cluster, await cluster.token("backend", "admin"))).play();
   } finally {
     cluster.stop();
   }
