@@ -49,26 +49,45 @@ path to get right.
 
 ## Is each step needed?
 
-We removed one mechanism at a time and ran the tests in `drill.fencing`.
+`tools/mutants/run` switches one mechanism off at a time, here and in the brokers, the SDK and Raft, and runs its tests.
+Each of the 28 is caught.
 
-| Removed | A test that then fails |
+| Patch | A test that then fails |
 |---|---|
-| The wait for old frames | `shutsOutASpeakerWhoNeverLearnsThatTheFloorIsGone`, and 16 more |
-| The wait for a silent broker's lease | `waitsOutTheLeaseOfABrokerThatIsCutOffWithTheOldHolder` |
-| Cells first; or one cell fewer | `doesNotTakeABrokersWordBeforeTheCellsSinceItMayRestartAndForget` |
-| A restarted bridge's abstention | `givesNoVoteToABridgeThatRestartedAndForgot` |
-| Leases through the log | `grantsNoLeaseFromALeaderThatWakesAfterItWasReplaced` |
-| Former voters | `stillBlocksTheVotersThatACutOffBrokerCountsOn` |
-| A room's wait for a deposed broker | `feedsNoOldFrameToACellThatSubscribesLate` |
-| The barrier on a slot | `silencesADrainedBrokerBeforeItsSuccessorStarts` |
-| A grant's wait behind a revocation | `holdsAGrantThatFollowsARevocationBehindItsBarrier` |
-| The wait for an ended namesake | `silencesAnEndedRoomBeforeAnybodySpeaksInItsNamesake` |
-| A restarted broker's doubt about its last run | `countsTheFramesThatABrokerAdmittedBeforeItRestarted` |
-| The probe before a grant | `letsTheHolderTalkOnWhileAPausedBrokerIsDeposed` |
+| `blocking-set` | `BarrierTest.doesNotTakeABrokersWordBeforeTheCellsSinceItMayRestartAndForget` |
+| `broker-floor` | `HandoffTest.shutsOutASpeakerWhoNeverLearnsThatTheFloorIsGone` |
+| `broker-lease` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
+| `broker-slot` | `BrokerReplacementTest.forwardsNothingFromASlotThatItHasLost` |
+| `cells-first` | `BarrierTest.doesNotTakeABrokersWordBeforeTheCellsSinceItMayRestartAndForget` |
+| `cut-off-registry` | `BrokerReplacementTest.deposesNobodyWhenItIsTheRegistryThatIsCutOff` |
+| `deposed-broker-in-room` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
+| `ended-namesake` | `HandoffTest.silencesAnEndedRoomBeforeAnybodySpeaksInItsNamesake` |
+| `entry-seal` | `MeshTest.takesNoEntryThatACellMadeUp` |
+| `former-voters` | `BarrierTest.stillBlocksTheVotersThatACutOffBrokerCountsOn` |
+| `lease-majority` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
+| `lease-through-log` | `BarrierTest.grantsNoLeaseFromALeaderThatWakesAfterItWasReplaced` |
+| `lease-version` | `BarrierTest.usesNoLeaseThatCarriesAFenceWhichTheBrokerHasNotSeen` |
+| `lease-wait` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
+| `listener-age` | `PhoneTest.framesThatWaitBehindAHoleDuringAStallAreNotPlayedLate` |
+| `listener-fence` | `SequencerTest.dropsABrokersFramesAfterItsSuccessorsInThatLaneAlone` |
+| `listener-mark` | `SequencerTest.letsNothingThroughThatIsNotPastTheMark` |
+| `paused-registry` | `BrokerReplacementTest.deposesNobodyForSilenceWhileTheRegistryWasPaused` |
+| `probe-before-grant` | `BarrierTest.letsTheHolderTalkOnWhileAPausedBrokerIsDeposed` |
+| `quiet-wait` | `HandoffTest.answersARevocationOnlyWhenNothingMoreCanBePlayed` |
+| `read-through-log` | `BackendTest.readsNothingStaleFromALeaderThatIsCutOff` |
+| `request-ids` | `RegistryStateTest.appliesARetryOnceAcrossASnapshot` |
+| `restarted-bridge-votes` | `BarrierTest.givesNoVoteToABridgeThatRestartedAndForgot` |
+| `restarted-broker-quiet` | `BarrierTest.countsTheFramesThatABrokerAdmittedBeforeItRestarted` |
+| `revoke-then-grant` | `HandoffTest.holdsAGrantThatFollowsARevocationBehindItsBarrier` |
+| `slot-barrier` | `BrokerReplacementTest.silencesADrainedBrokerBeforeItsSuccessorStarts` |
+| `vote-floor` | `GateTest.forgetsAnEntryThatNobodyHasHadForTwoRounds` |
+| `vote-gate` | `LostDiskTest.keepsAWriteWhoseOnlySoundCopyIsAway` |
 
 The test of the restarted broker at first passed without its mechanism. The next speaker took longer to reconnect than the
 old frames took to arrive, which hid the hole. It now checks that nothing is played after a revocation is answered.
+The first patch for Raft's gate opened only the vote, and `LostDiskTest` still passed. It is now two patches: the whole
+gate, and the rule on a candidate's log, which `GateTest` pins.
 
 `RandomPartitionTest` (40 random cuts, restarts, pauses and hand-offs a seed) found no fenced frame in 900 seeds. That says
-less than the table: the four seeds that run by default noticed only two of these removals. The others need a cut in
-one particular place, which is why those tests are written out.
+less than the table: the four seeds that run by default noticed only two of the first 13 removals that we tried on the barrier.
+The others need a cut in one particular place, which is why those tests are written out.

@@ -43,6 +43,22 @@ class PhoneTest {
     }
 
     @Test
+    void framesThatWaitBehindAHoleDuringAStallAreNotPlayedLate() {
+        Show show = new Show(1, 2, 9);
+        Phone phone = show.seat(1, 100).getFirst();
+        phone.loss = 0.2;
+
+        for (int stall = 0; stall < 20; stall++) {
+            show.run(1000);
+            phone.process.pause();
+            show.run(450);
+            phone.process.resume();
+        }
+
+        assertThat(phone.played).isGreaterThan(500);
+    }
+
+    @Test
     void aHoleFromUpstreamIsNotAskedFor() {
         Show show = new Show(1, 2, 1);
         List<Phone> crowd = show.seat(20, 20);
