@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Turns the records of a run, from one host or many, real or simulated, into its report. */
 public final class Judge {
@@ -74,6 +75,9 @@ public final class Judge {
     private Map<Key, List<String>> witnesses() {
         Map<Key, List<Finding>> findings = new EnumMap<>(tally.examples);
         tally.worst.forEach((key, finding) -> findings.put(key, List.of(finding)));
+        if (silences.cleanGapMs.value() > 0) {
+            findings.computeIfPresent(Key.GAP_MS, (_, worst) -> Stream.of(worst.getFirst(), silences.cleanGapMs).distinct().toList());
+        }
         Map<Key, List<String>> witnesses = new EnumMap<>(Key.class);
         findings.forEach((key, seen) -> {
             if (!seen.getFirst().what().isEmpty()) {
@@ -92,9 +96,7 @@ public final class Judge {
         details.put("listeners_never_heard", (double) tally.get(Sum.NEVER_HEARD));
         details.put("clock_error_ms", evidence.clockErrorNs / 1e6);
         details.put("client_lag_ms", evidence.lag.value() / 1e6);
-        silences.gaps.stream()
-                .filter(Period.Gap::cleanLink)
-                .forEach(gap -> details.merge("gap_ms_on_clean_links", gap.lengthNs() / 1e6, Math::max));
+        details.put("gap_ms_on_clean_links", silences.cleanGapMs.value());
         details.put("first_frame_s_in_faults_or_on_lossy_links", silences.firstFrameInFaults.value());
         long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
         if (lossyOwed > 0) {

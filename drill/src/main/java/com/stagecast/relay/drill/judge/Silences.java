@@ -30,6 +30,7 @@ final class Silences {
     final List<Period.Gap> rejoins = new ArrayList<>();
 
     Finding firstFrameInFaults = Finding.of(0);
+    Finding cleanGapMs = Finding.of(0);
 
     Silences(Evidence evidence) {
         this.evidence = evidence;
@@ -74,6 +75,9 @@ final class Silences {
         }
         gaps.add(gap);
         double gapMs = gap.lengthNs() / 1e6;
+        if (gap.cleanLink() && gapMs > cleanGapMs.value()) {
+            cleanGapMs = new Finding(gapMs, gap.toNs(), what);
+        }
         Optional<String> near = evidence.near(gap.fromNs(), gap.toNs()).map(Incident::id);
         measure(Key.GAP_MS, gapMs, gap.toNs(), what, cell, near);
         for (Incident incident : evidence.incidents) {

@@ -121,7 +121,7 @@ public final class Ear {
             lastWho = who;
         }
         long silentSinceNs = hasHeard() ? script.captureNs(lastSlot + 1) : Math.min(seatedNs, nowNs);
-        long fromNs = silentSinceNs + excuses.excusedNs(nowNs);
+        long fromNs = excuses.blamedFromNs(silentSinceNs, nowNs, script);
         if (script.speechNs(fromNs, nowNs - Timing.MAX_AGE_NS) > 0) {
             addWait(Wait.Kind.GAP, lastWho, fromNs, nowNs, 0, false);
         }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.record;
 
 import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.protocol.wire.Timing;
 
 /** What one listener's own link and device have done to it since its last frame of speech. */
 public final class Excuses {
@@ -50,6 +51,16 @@ public final class Excuses {
 
     boolean wasStalled(long fromNs, long toNs) {
         return fromNs < stallUntilNs && toNs > stallFromNs;
+    }
+
+    /**
+     * From when a silence that never ended is the relay's. A stall that began with nothing overdue excuses all before
+     * its end, pauses in speech included, and any other just its own length.
+     */
+    long blamedFromNs(long silentSinceNs, long nowNs, Script script) {
+        boolean upToDate = wasStalled(sinceNs, nowNs) && script.speechNs(silentSinceNs, stallFromNs - Timing.MAX_AGE_NS) == 0;
+        long shiftedNs = silentSinceNs + excusedNs(nowNs);
+        return upToDate ? Math.max(shiftedNs, stallUntilNs) : shiftedNs;
     }
 
     long excusedNs(long nowNs) {

@@ -77,6 +77,15 @@ class SilencesTest {
     }
 
     @Test
+    void doesNotChargeAListenerThatFrozeInAPauseAndNeverThawed() {
+        Broadcast run = new Broadcast(1, "talk = 'slow'\n[talk.slow]\nspurt_s = 3\npause_s = 2\nsilence = 'nothing'\n");
+        Ear ear = run.seat();
+        run.play(ear, run.firstSlot, run.slotAt(8.5));
+        ear.excuses().onStall(8900 * MS, 11 * SECOND);
+        assertThat(run.judge().value(Key.GAP_MS)).isEqualTo(20);
+    }
+
+    @Test
     void failsARunWhoseHandoffNeverEndsThoughThatSilenceIsNoGap() {
         Broadcast run = new Broadcast(1, LIMITS);
         run.play(run.seat(), run.firstSlot, run.slotAt(3));
