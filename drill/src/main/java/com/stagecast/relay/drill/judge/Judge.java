@@ -3,7 +3,6 @@ package com.stagecast.relay.drill.judge;
 import com.stagecast.relay.drill.record.CellTally;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
-import com.stagecast.relay.drill.record.Period;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Key;
@@ -76,7 +75,11 @@ public final class Judge {
         Map<Key, List<Finding>> findings = new EnumMap<>(tally.examples);
         tally.worst.forEach((key, finding) -> findings.put(key, List.of(finding)));
         if (silences.cleanGapMs.value() > 0) {
-            findings.computeIfPresent(Key.GAP_MS, (_, worst) -> Stream.of(worst.getFirst(), silences.cleanGapMs).distinct().toList());
+            findings.computeIfPresent(
+                    Key.GAP_MS,
+                    (_, worst) -> Stream.of(worst.getFirst(), silences.cleanGapMs)
+                            .distinct()
+                            .toList());
         }
         Map<Key, List<String>> witnesses = new EnumMap<>(Key.class);
         findings.forEach((key, seen) -> {

@@ -58,7 +58,8 @@ public final class Excuses {
      * its end, pauses in speech included, and any other just its own length.
      */
     long blamedFromNs(long silentSinceNs, long nowNs, Script script) {
-        boolean upToDate = wasStalled(sinceNs, nowNs) && script.speechNs(silentSinceNs, stallFromNs - Timing.MAX_AGE_NS) == 0;
+        boolean upToDate =
+                wasStalled(sinceNs, nowNs) && script.speechNs(silentSinceNs, stallFromNs - Timing.MAX_AGE_NS) == 0;
         long shiftedNs = silentSinceNs + excusedNs(nowNs);
         return upToDate ? Math.max(shiftedNs, stallUntilNs) : shiftedNs;
     }
