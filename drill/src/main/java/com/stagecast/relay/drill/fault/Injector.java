@@ -138,21 +138,24 @@ public final class Injector {
         }
         List<Node> victims =
                 ended.victims.stream().filter(node -> !isDestroyed(node)).toList();
+        victims.forEach(this::imposeConditions);
+        switch (ended.fault.kind()) {
+            case PAUSE -> revive(victims, fleet::resume);
+            case VANISH -> revive(victims, this::restart);
+            case CRASH -> {
+                victims.forEach(node -> fleet.disk(node, DiskAction.COPY));
+                revive(victims, fleet::start);
+            }
+            case POWER_LOSS, DISK_LOSS, DISK_ROLLBACK, CRASH_LOOP -> revive(victims, fleet::start);
+            default -> {} // Its victims never stopped, or are down in another fault that goes on.
+        }
+    }
+
+    private void revive(List<Node> victims, Consumer<Node> how) {
         List<String> names = victims.stream().map(Node::name).toList();
         measureStaleSends(names);
         names.forEach(silentSinceNs::remove);
-        for (Node node : victims) {
-            imposeConditions(node);
-            switch (ended.fault.kind()) {
-                case PAUSE -> fleet.resume(node);
-                case VANISH -> restart(node);
-                case CRASH -> {
-                    fleet.disk(node, DiskAction.COPY);
-                    fleet.start(node);
-                }
-                default -> fleet.start(node);
-            }
-        }
+        victims.forEach(how);
     }
 
     private void damage(List<Node> victims, DiskAction action) {

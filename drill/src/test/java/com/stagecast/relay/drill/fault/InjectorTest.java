@@ -120,6 +120,15 @@ class InjectorTest implements Audience {
         assertThat(cluster.nodes(Role.REGISTRY)).allMatch(node -> node.counter("dropped_total:malformed") > 0);
     }
 
+    @Test
+    void undoingOneFaultLeavesAnotherOnTheSameNode() {
+        Injection step = inject(Kind.CLOCK_STEP, Target.VOICE, Pick.BUSIEST);
+        assertThat(inject(Kind.CRASH, Target.VOICE, Pick.BUSIEST).victims()).isEqualTo(step.victims());
+        step.undo().run();
+
+        assertThat(cluster.node(names(step).getFirst()).isAlive()).isFalse();
+    }
+
     @ParameterizedTest
     @EnumSource(value = Kind.class, mode = EnumSource.Mode.EXCLUDE, names = "DESTROY")
     void everyFaultIsUndone(Kind kind) {
