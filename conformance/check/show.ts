@@ -84,7 +84,7 @@ export class Show {
       "pipe",
     );
     const onPacket = (packet: Buffer) => {
-      if (packet.length !== PAYLOAD_BYTES) return;
+      if (packet.length !== PAYLOAD_BYTES || nowMs() > hearing.endMs) return;
       const { grant = 0, sequence = 0, checksum = 0 } = this.sentByPayload.get(packet.toString("latin1")) ?? {};
       hearing.arrivals.push({ atMs: nowMs(), grant, sequence, checksum, lane: 0, brokerEpoch: 0, verdict: "play" });
     };
