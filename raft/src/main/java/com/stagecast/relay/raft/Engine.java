@@ -34,6 +34,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 final class Engine implements AutoCloseable {
     private static final long TRANSFER_LIMIT_MS = 1000;
     private static final Duration CLOSE_POLL = Duration.ofMillis(100);
+    private static final long ALONE_AFTER_MS = 3000;
     private static final int CLOSE_POLLS = 100;
 
     final Gate gate;
@@ -110,7 +112,19 @@ final class Engine implements AutoCloseable {
     }
 
     boolean leads() {
-        return info().isLeader() && applier.readyTerm() == info().getCurrentTerm() && !fault.isDone();
+        return info().isLeader()
+                && applier.readyTerm() == info().getCurrentTerm()
+                && !fault.isDone()
+                && hearsMajority();
+    }
+
+    /** Ratis checks this only when a leader has been idle for an election timeout, which a busy one never is. */
+    private boolean hearsMajority() {
+        List<FollowerInfo> followers = transport.followers();
+        long heard = followers.stream()
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < ALONE_AFTER_MS)
+                .count();
+        return 2 * (heard + 1) > followers.size() + 1;
     }
 
     @Nullable

@@ -68,6 +68,19 @@ class ReplicationTest {
     }
 
     @Test
+    void aLeaderThatIsKeptBusyStillNoticesThatItIsAlone() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember old = group.write("before");
+            group.isolate(old.name);
+
+            TestGroup.await("the leader to give up", () -> {
+                var _ = old.submit("alone");
+                return !old.leads();
+            });
+        }
+    }
+
+    @Test
     void aCutOffLeaderAcknowledgesNothingAndItsSuccessorHasEverything() {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             TestMember old = group.write("before");
