@@ -58,6 +58,18 @@ showed that the bug was still there. Over 100 seeds, about 10,000 failovers:
 A busy server is late but not silent, so the back-off still protects a cell that is short of CPU. A long enough burst can still break the bound; the test in `FoundByFuzzingTest` goes up to 8 datagrams.
 Since seeds do not keep, a finding is kept as a test with the luck taken out.
 
+## Still open
+
+The generator then learnt to add cells, make cells rejoin and flood, and open and end small rooms (9da2332). At d5e9d0c, 700 harsh schedules (seeds from 20001; 5,603 faults, 3,210 hand-offs) had no violation.
+Of 1,400 usual ones (6,136 faults, 8,611 hand-offs), none broke a count either, but seven broke `gap_ms`. They replay at that commit. The causes below are read from traces of the clients' datagrams, and no fix has confirmed them.
+
+| Seeds | Gap | What happened |
+|---|---|---|
+| 20471, 20762, 21348 | 562 to 841 ms | A flooding cell's own listeners, in a gap that starts within 0.1 s of the flood's end. The flood takes over the bridges' links, and they need time to dial again. The judge puts a failed cell under `rejoin_s` only until its fault is undone |
+| 21193, 21234 | 518 and 540 ms | A listener of a voice server that loses 85% or 46% of its datagrams. Cause not found |
+| 20732 | 560 ms | A server crash-loops in a cell of two, and a listener seems to have rejoined that same server with no standby |
+| 20796 | 595 ms | The whole registry is cut off during a hand-off, and nobody hears the successor until the cut ends. The grant was probably acknowledged before any broker had it |
+
 ## What it cannot find
 
 Work takes no virtual time. The worst failures that we have seen were all of overload: a retry storm, cold JVMs, and client threads that fell behind. Real processes showed every one of them first.
