@@ -4,31 +4,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
+    private static final long HOLD_NS = 100;
+
     private final Sequencer sequencer = new Sequencer();
+    private final List<Long> released = new ArrayList<>();
 
     @Test
-    void letsNothingThroughThatIsNotPastTheMark() {
-        assertThat(passes(5, 10, Lane.A, 1)).isTrue();
+    void shuffledCopiesComeOutOnceAndInOrder() {
+        List<Frame> copies = new ArrayList<>();
+        for (long sequence = 2; sequence <= 100; sequence++) {
+            copies.add(frame(1, sequence, Lane.A, 1));
+            copies.add(frame(1, sequence, Lane.B, 1));
+        }
+        Collections.shuffle(copies, new Random(1));
 
-        assertThat(passes(5, 10, Lane.B, 1)).isFalse();
-        assertThat(passes(5, 9, Lane.A, 1)).isFalse();
-        assertThat(passes(4, 11, Lane.A, 1)).isFalse();
-        assertThat(passes(6, 0, Lane.A, 1)).isTrue();
+        offer(frame(1, 1, Lane.A, 1), 0);
+        copies.forEach(copy -> offer(copy, 0));
+
+        assertThat(released).hasSize(100).isSorted().doesNotHaveDuplicates();
     }
 
     @Test
-    void dropsABrokersFramesAfterItsSuccessorsInThatLaneAlone() {
-        assertThat(passes(5, 10, Lane.A, 7)).isTrue();
+    void aHoleIsGivenUpOnTimeAndNeverFilledAfterwards() {
+        offer(frame(1, 1, Lane.A, 1), 0);
+        offer(frame(1, 3, Lane.A, 1), 0);
+        assertThat(sequencer.poll(HOLD_NS - 1)).isNull();
+        assertThat(sequencer.poll(HOLD_NS)).isNotNull();
 
-        assertThat(passes(5, 11, Lane.A, 1)).isFalse();
-        assertThat(passes(5, 11, Lane.B, 1)).isTrue();
+        assertThat(offer(frame(1, 2, Lane.B, 1), Long.MAX_VALUE / 2)).isEqualTo(Sequencer.Verdict.COPY);
+        assertThat(released).containsExactly(1L);
     }
 
-    private boolean passes(long grant, long sequence, Lane lane, long brokerEpoch) {
-        sequencer.offer(new Frame(grant, sequence, false, 0, 20_000, 0, lane, brokerEpoch, new byte[0]), Mark.NONE, 0);
-        return sequencer.poll(0) != null;
+    @Test
+    void noSilenceLetsAFencedSpeakerOrBrokerBackIn() {
+        long muchLaterNs = Long.MAX_VALUE / 2;
+        offer(frame(5, 1, Lane.A, 9), 0);
+
+        assertThat(offer(frame(4, 2, Lane.A, 9), muchLaterNs)).isEqualTo(Sequencer.Verdict.FENCED);
+        assertThat(offer(frame(5, 2, Lane.A, 8), muchLaterNs)).isEqualTo(Sequencer.Verdict.FENCED);
+        assertThat(offer(frame(5, 2, Lane.B, 3), muchLaterNs)).isEqualTo(Sequencer.Verdict.TAKEN);
+    }
+
+    @Test
+    void aWaitingFrameIsFencedByItsBrokersSuccessor() {
+        offer(frame(1, 1, Lane.A, 1), 0);
+        offer(frame(1, 3, Lane.A, 1), 0);
+        offer(frame(1, 2, Lane.A, 2), 0);
+
+        assertThat(released).containsExactly(1L, 2L);
+    }
+
+    private Sequencer.Verdict offer(Frame frame, long nowNs) {
+        Sequencer.Verdict verdict = sequencer.offer(frame, Mark.before(frame), nowNs + HOLD_NS);
+        for (Frame next = sequencer.poll(nowNs); next != null; next = sequencer.poll(nowNs)) {
+            released.add(next.sequence());
+        }
+        return verdict;
+    }
+
+    private static Frame frame(long grant, long sequence, Lane lane, long brokerEpoch) {
+        return new Frame(grant, sequence, false, 0, 20_000, 0, lane, brokerEpoch, new byte[0]);
     }
 }
