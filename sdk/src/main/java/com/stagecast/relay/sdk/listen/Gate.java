@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -80,7 +81,7 @@ final class Gate {
 
     /** Whether the link loses datagrams and is too long to count on asking for them. */
     boolean wantsRepeats(long nowNs) {
-        return nowNs < repeatsUntilNs;
+        return Variant.alwaysRepeats || (!Variant.neverRepeats && nowNs < repeatsUntilNs);
     }
 
     /** Takes an audio datagram whose type and session have been read. {@link #next} gives its frames. */
@@ -155,7 +156,7 @@ final class Gate {
     long repair(@Nullable Line server, @Nullable Line other, long nowNs) {
         Mark upTo = sequencer.behindLastHole();
         upTo = upTo == null && announced.isAfter(mark()) ? announced : upTo;
-        if (upTo == null || server == null || server.isBusy()) {
+        if (!Variant.resends || upTo == null || server == null || server.isBusy()) {
             askAtNs = Long.MAX_VALUE;
             askedBefore = false;
             announced = Mark.NONE;
@@ -201,7 +202,9 @@ final class Gate {
             inTime = !frame.isTooOld(nowNs);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
-                long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
+                long waitNs = Variant.resends && leftNs > from.rttNs() && !head.busy()
+                        ? leftNs
+                        : Math.min(leftNs, REORDER_NS);
                 Sequencer.Verdict verdict =
                         sequencer.offer(frame, previous, nowNs + Math.min(waitNs, patienceNs(frame)));
                 repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
