@@ -214,7 +214,7 @@ class PhoneTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 195", "195, 5", "5, 390", "5, 420"})
+    @CsvSource({"5, 195", "195, 5", "5, 370", "5, 420"})
     void lopsidedDelayPlaysWhatIsInTimeAndNothingElse(int upMs, int downMs) {
         Show show = new Show(1, 2, 9);
         Phone phone = show.seat(1, 20).getFirst();

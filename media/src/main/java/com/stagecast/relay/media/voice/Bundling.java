@@ -2,7 +2,6 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** Chooses how many frames share a datagram: one while the server has time to spare, and up to three as it fills. */
@@ -56,10 +55,6 @@ final class Bundling {
 
     void adapt(long nowNs) {
         load = env.load();
-        if (Variant.frames > 0) {
-            set(Variant.frames);
-            return;
-        }
         if (forced) {
             return;
         }

@@ -4,7 +4,6 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
-import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -34,7 +33,7 @@ final class LaneMerge {
     }
 
     void offer(Frame frame, long nowNs) {
-        long untilNs = Math.min(nowNs + Variant.holdMs * Timing.MS, frame.captureNs() + OLDEST_HELD_NS);
+        long untilNs = Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
         Counter outcome = switch (sequencer.offer(frame, Mark.before(frame), untilNs)) {
             case TAKEN -> frame.lane() == Lane.A ? firstOnA : firstOnB;
             case COPY -> copies;

@@ -130,10 +130,6 @@ final class RemoteListeners implements Guests {
         return nowNs - steppedNs > STALL_NS || nowNs < backlogUntilNs;
     }
 
-    void onPeerSilent(long nowNs) {
-        bySession.values().forEach(seat -> seat.onPeerSilent(nowNs));
-    }
-
     void step(long nowNs) {
         backlogUntilNs = nowNs - steppedNs > STALL_NS ? nowNs + BACKLOG_NS : backlogUntilNs;
         steppedNs = nowNs;

@@ -7,7 +7,6 @@ import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
-import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -134,15 +133,6 @@ final class RemoteSeat extends Seat {
         }
     }
 
-    /** The standby starts unasked when its peer's 20 ms heartbeat has stopped. */
-    void onPeerSilent(long nowNs) {
-        if (state == State.STANDING_BY && nowNs >= coverEndNs) {
-            coverEndNs = nowNs + 10 * Timing.SECOND;
-            place(nowNs);
-            catchUp(new Mark(1, 0), nowNs);
-        }
-    }
-
     private void welcome(Reply.@Nullable Joined joined, Reply.@Nullable Standby advice, long nowNs) {
         leaseEndNs = nowNs + LEASE_NS;
         AudioKeys keys = new AudioKeys(audience.broadcast.roomKey, tagHigh, tagLow);
@@ -222,9 +212,7 @@ final class RemoteSeat extends Seat {
         Wave before = wave;
         Wave.Kind playing = wantsRepeats ? Wave.Kind.REPEATING : Wave.Kind.PLAYING;
         audience.broadcast.place(
-                this,
-                Variant.twoFeeds || state == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY,
-                nowNs);
+                this, state == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
         if (wave != before) {
             seats.audiences.wake(audience, nowNs);
         }

@@ -1,19 +1,15 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
-import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Writer;
 
 /**
  * The last hop. It seats listeners, merges each room's two lanes, keeps the last 400 ms, and sends every listener its
@@ -80,14 +76,6 @@ public final class VoiceServer implements Machine {
         long nowNs = env.nowNs();
         if (nowNs >= stepAtNs) {
             stepAtNs = nowNs + Seats.STEP_NS;
-            if (Variant.standbyTakesOver) {
-                for (Link peer : mesh.links(Role.VOICE)) {
-                    peer.send(new Writer().choice(Topic.PING).varint(nowNs).varint(0));
-                    if (peer.isUp() && peer.silentNs() > 45_000_000) {
-                        remote.onPeerSilent(nowNs);
-                    }
-                }
-            }
             bundling.adapt(nowNs);
             admission.step(nowNs);
             seats.step(nowNs);

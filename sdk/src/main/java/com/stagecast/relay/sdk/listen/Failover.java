@@ -2,7 +2,6 @@ package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
-import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -99,9 +98,6 @@ final class Failover {
 
     /** Starts, renews or ends the cover, and returns when to call again. */
     long onTick(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
-        if (Variant.twoFeeds || Variant.standbyTakesOver) {
-            return Long.MAX_VALUE;
-        }
         boolean keepsPromises = server != null && server.isSound(nowNs);
         failedSinceNs = keepsPromises ? 0 : failedSinceNs == 0 ? nowNs : failedSinceNs;
         if (server != null && (standby == null || !standby.newest.isAfter(server.newest))) {

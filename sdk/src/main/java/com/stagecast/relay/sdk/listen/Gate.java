@@ -7,7 +7,6 @@ import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Sequencer;
-import com.stagecast.relay.protocol.listen.Variant;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -23,8 +22,11 @@ final class Gate {
     /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
     private static final long REORDER_NS = 30 * Timing.MS;
 
+    /** The thread can be preempted between the last look at the clock and the application's first. */
+    private static final long HAND_OVER_NS = 20 * Timing.MS;
+
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
-    private static final long SPARE_NS = 30 * Timing.MS;
+    private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
 
     private static final long FIRST_ASK_NS = 4 * Timing.MS;
     private static final long SHORTEST_ASK_AGAIN_NS = 25 * Timing.MS;
@@ -81,7 +83,7 @@ final class Gate {
 
     /** Whether the link loses datagrams and is too long to count on asking for them. */
     boolean wantsRepeats(long nowNs) {
-        return Variant.alwaysRepeats || (!Variant.neverRepeats && nowNs < repeatsUntilNs);
+        return nowNs < repeatsUntilNs;
     }
 
     /** Takes an audio datagram whose type and session have been read. {@link #next} gives its frames. */
@@ -125,7 +127,7 @@ final class Gate {
         Frame frame = sequencer.poll(nowNs);
         if (frame == null) {
             return null;
-        } else if (frame.isTooOld(nowNs)) {
+        } else if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
             late++;
             return null;
         }
@@ -156,7 +158,7 @@ final class Gate {
     long repair(@Nullable Line server, @Nullable Line other, long nowNs) {
         Mark upTo = sequencer.behindLastHole();
         upTo = upTo == null && announced.isAfter(mark()) ? announced : upTo;
-        if (!Variant.resends || upTo == null || server == null || server.isBusy()) {
+        if (upTo == null || server == null || server.isBusy()) {
             askAtNs = Long.MAX_VALUE;
             askedBefore = false;
             announced = Mark.NONE;
@@ -199,12 +201,10 @@ final class Gate {
             Mark place = Mark.of(frame);
             boolean news = place.isAfter(from.seen);
             from.seen = news ? place : from.seen;
-            inTime = !frame.isTooOld(nowNs);
+            inTime = !frame.isTooOld(nowNs + HAND_OVER_NS);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
-                long waitNs = Variant.resends && leftNs > from.rttNs() && !head.busy()
-                        ? leftNs
-                        : Math.min(leftNs, REORDER_NS);
+                long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
                 Sequencer.Verdict verdict =
                         sequencer.offer(frame, previous, nowNs + Math.min(waitNs, patienceNs(frame)));
                 repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;

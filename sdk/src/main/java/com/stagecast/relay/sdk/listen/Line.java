@@ -26,6 +26,7 @@ final class Line {
     private static final long PING_INTERVAL_NS = 3 * Timing.SECOND;
 
     private static final long PING_AGAIN_NS = 60 * Timing.MS;
+    private static final long LOSSY_PING_AGAIN_NS = 220 * Timing.MS;
     private static final long LONGEST_PING_AGAIN_NS = 600 * Timing.MS;
 
     /** The first audio after a slow handshake cannot be dated until a ping has been answered. */
@@ -318,7 +319,9 @@ final class Line {
     void ping(Request.Ping ping, long nowNs) {
         send(ping);
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
-        pingAtNs = nowNs + (isBusy() ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, LONGEST_PING_AGAIN_NS));
+        // On a lossy link that still brings audio, a burst must not outlast the lease.
+        long longestNs = missed > 0 && isSound(nowNs) ? LOSSY_PING_AGAIN_NS : LONGEST_PING_AGAIN_NS;
+        pingAtNs = nowNs + (isBusy() ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, longestNs));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }
 
