@@ -28,11 +28,12 @@ cost nothing is played, and it recovers within 1.5 s of the shortage ending.
 | The server stops repair when its listeners report over 12% missed | 54% | 32% |
 | Listeners earn one request for five datagrams received | 58% | 35% |
 | A listener ends a cover once its server's silence proves to be loss | 69% | 35% |
+| The limit is 10%, and a request every 250 ms is free, so that reports get through | 72% | not run |
 
 We first had the server count requests. It never tripped, because the requests were lost at the same bottleneck; the
-limit has to be at the sender. At 90% the server trips after about 4 s, and 80% is played from then on.
+limit has to be at the sender. In the fourth row's run at 90%, the servers tripped after about 4 s, and 80% was played from then on.
 
-**This is not solved.** At 60% we play 35%: covers still double the audio, and searches add to it. A test for that case
+**This is not solved.** At 60% we last measured 35%: covers still double the audio, and searches add to it. A test for that case
 failed its limit of 45%, and only the 90% case is kept. A full cell on saturated real machines stayed collapsed in a run
 before these steps, and has not been run since. The next thing to try is to have a standby refuse covers while its own
 listeners report loss.

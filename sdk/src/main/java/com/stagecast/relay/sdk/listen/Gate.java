@@ -41,12 +41,16 @@ final class Gate {
     /** Repair leaves these, so that a listener who has been repairing can still reach its standby through a burst. */
     private static final int KEPT_FOR_COVER = 12;
 
+    /** One request this often is free, since it is also how the server learns of a saturated network. */
+    private static final long REPORT_NS = 250 * Timing.MS;
+
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long askAtNs = Long.MAX_VALUE;
+    private long askedNs;
     private boolean askedBefore;
     private int credit = MOST_REQUESTS_SAVED * DATAGRAMS_PER_REQUEST;
     private long lossyUntilNs;
@@ -166,7 +170,8 @@ final class Gate {
             askAtNs = nowNs + FIRST_ASK_NS;
         } else if (nowNs >= askAtNs) {
             // What is kept back from repeats is there for the first request of the next hole.
-            if (mayAsk(KEPT_FOR_COVER + (askedBefore ? 2 : 0))) {
+            if (mayAsk(KEPT_FOR_COVER + (askedBefore ? 2 : 0)) || nowNs - askedNs >= REPORT_NS) {
+                askedNs = nowNs;
                 server.send(new Request.Resend(mark(), upTo, server.missed()));
             }
             if (askedBefore && other != null && !other.isBusy() && mayAsk(MOST_REQUESTS_SAVED - 6)) {
