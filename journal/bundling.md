@@ -1,7 +1,7 @@
 # Bundling
 
 The kernel charges by the datagram, so three frames in one are nearly three times the listeners. This is what listeners
-pay for it. Simulation, 20 ms links, 80-byte frames; `Comparisons` at VARIANTS.
+pay for it. Simulation, 20 ms links, 80-byte frames; `Comparisons` at e873d35.
 
 | Frames a datagram | Datagrams a second | kB/s | Worst age | Worst gap when the server dies |
 |---|---|---|---|---|

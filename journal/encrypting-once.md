@@ -5,7 +5,7 @@ We encrypt a body once for a wave of up to 128 listeners, hash it once, and give
 under a key of that listener alone.
 
 Thread CPU time for one delivery, without the send. Three warm rounds of 128,000 on a busy shared machine, JDK 25;
-`Comparisons` at VARIANTS.
+`Comparisons` at e873d35.
 
 | Body | Once, and a tag for each | ChaCha20-Poly1305 for each (our `Aead`) |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Who notices that a voice server is gone
 
 The goal is a gap of 100 ms on a 20 ms link, also for a server that is deaf, mute or stalling. We built three ways.
-Simulation, one seed, 6 listeners, 2 servers; `Comparisons` at VARIANTS.
+Simulation, one seed, 6 listeners, 2 servers; `Comparisons` at e873d35.
 
 | Way | Datagrams a second | Killed, 20 ms link | Killed, 200 ms link | Mute to its listeners |
 |---|---|---|---|---|

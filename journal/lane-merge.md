@@ -12,7 +12,7 @@ previous frame, so a hole from upstream is neither waited for twice nor asked fo
 
 ## How long
 
-Simulation, 20 s, one seed, listeners 20 ms away. Lane A's bridge loses 5% each way. `Comparisons` at VARIANTS.
+Simulation, 20 s, one seed, listeners 20 ms away. Lane A's bridge loses 5% each way. `Comparisons` at e873d35.
 
 | Hold | Lane B 100 ms behind: played | Worst gap | Lane B dead: played | Worst gap |
 |---|---|---|---|---|

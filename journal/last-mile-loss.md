@@ -1,7 +1,7 @@
 # Repeating frames against resending them
 
 A listener should play 99% of frames through 5% loss in bursts. Simulation, 10 listeners, 30 s, one seed, bursts of 3
-datagrams on average, both ways. `Comparisons` at VARIANTS, with the lease fix below.
+datagrams on average, both ways. `Comparisons` at e873d35, with the lease fix below.
 
 | Way | Played, 40 ms link | kB/s | Played, 200 ms link | kB/s |
 |---|---|---|---|---|
