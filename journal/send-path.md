@@ -1,0 +1,52 @@
+# The send path
+
+A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); most of their targets are missed. This is why.
+
+## The profile and the floor
+
+With ordinary UDP at one frame a datagram, 88.5% of the server's samples are in the kernel and 9% in compiled Java. The kernel's profile is flat: the largest symbols are
+`_raw_spin_unlock_irqrestore` (7.4%), `__udp_enqueue_schedule_skb` (5.9%), `__skb_defer_free_flush` (4.0%) and the socket look-up (6%), and all four are the *receiver's* work, which loopback runs on the sender's core.
+With AF_XDP and 3 frames the kernel still has 81%.
+
+So the floor is a loop that only sends. Each way below sent 130 bytes to 2,000 sockets across a veth pair, from Java, with no encryption and no protocol, in three alternating runs of a second. Every datagram arrived.
+The trial is in commit 8b9d8e8.
+
+| Way | CPU µs a datagram | Verdict |
+|---|---|---|
+| `DatagramChannel.send` | 7.85, 7.96, 8.47 | |
+| `sendmmsg` | 7.71, 7.16, 7.02 | the default: needs no privilege |
+| the same, with the kernel choosing IP ids | 7.57, 7.01, 8.55 | no difference that shows |
+| a connected socket for each listener | 8.73, 8.75, 7.43 | no cheaper, and a file for each listener |
+| io_uring, 50 `SENDMSG`s a call | 6.69, 7.09, 8.12 | the same work in the kernel, so the same cost |
+| AF_PACKET, bypassing the queueing layer | 4.90, 5.36, 4.79 | needs the same privilege and code as AF_XDP, and loses to it |
+| AF_XDP, copy mode | 4.05, 3.95, 4.43 | kept, as an option |
+
+Mumble cost 9.1 to 11.3 µs on veth that hour, so even this bare AF_XDP loop is only 2.2 to 2.8 times as cheap, or 6.6 to 8.4 times at 3 frames. The real server costs 6.3 µs a datagram at one frame and 7.5 at three.
+I have not accounted for all of the difference. Its parts are listeners that wait in epoll, which the bare loop's receiver does not; a tag for each listener; seats that have left the cache; and two pings
+every 3 s for each listener, counting the standby. The send-only run has no receivers and no pings, and costs 2.7 µs.
+
+## Other attempts
+
+- **No IP id.** `__ip_select_ident` had 2.6% of the profile. With `IP_PMTUDISC_PROBE` a datagram is never fragmented and needs no id. The trial above cannot resolve so small a gain. It stays, and assumes what QUIC does: a path carries 1,280 bytes.
+- **Fetching a wave's addresses first.** `FanOut.send` had 4 to 7%, which I take to be three dependent cache misses for each seat. A short first loop lets them overlap. Its gain was not measured apart.
+- **Not waking the listeners.** See [real threads and sockets](real-threads-and-sockets.md).
+- **Not tried:** zero-copy AF_XDP, which veth lacks; and fewer pings, which would lengthen the lease and so P9.
+
+Encrypting once for a room is weighed in [cryptography](cryptography.md).
+
+## AF_XDP in production
+
+Frames need a next hop. Copying the routing table and matching prefixes would get policy routing and source selection wrong, so the server asks the kernel for each destination over netlink, and caches the answer.
+The kernel confirms only the neighbours that it sends to itself, so once a second one datagram for each goes through the ordinary socket, as does everything that AF_XDP cannot carry.
+A wrong checksum fails silently, so the test's judge is a second network namespace: every length from 1 to 1,232 bytes must come back, over IPv4 and IPv6, on the link and behind a gateway.
+
+## Threads
+
+Fan-out logic stays on one thread, and only the kernel's work is spread. The voice thread copies each datagram into the ring of one sender, chosen by address, so order holds for each listener.
+When a ring is full the voice thread waits rather than drops: a drop there would hit heartbeats and handshakes too, and waiting is what it would do if it sent by itself.
+One or two datagrams for an idle sender are sent directly, so a quiet server wakes nobody. That 4 cores serve 3.5 times what one does is **not shown**: the load needs about three times the server's cores, and both
+runs that were tried shared those with other work and timed out.
+
+## The collector
+
+@GC@
