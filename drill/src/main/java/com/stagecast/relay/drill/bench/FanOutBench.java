@@ -122,10 +122,17 @@ final class FanOutBench {
                                 && p99Ms < HELD_P99_MS
                                 && heard.wrong() == 0,
                         p99Ms,
-                        trial.client() != Trial.Client.SDK
-                                ? 1
-                                : deliveries / (perSecond("audio_datagrams_total", before, after) * trial.seconds()),
+                        framesPerDatagram(deliveries, before, after),
                         spent.serverNs() / 1e3 / deliveries);
+    }
+
+    /** Played frames leave out repeats, but also a wave's listeners, so then the server's own count must do. */
+    private double framesPerDatagram(long played, Scrape before, Scrape after) {
+        if (trial.client() != Trial.Client.SDK) {
+            return 1;
+        }
+        double frames = trial.wave() > 0 ? perSecond("deliveries_total", before, after) : (double) played / trial.seconds();
+        return frames / perSecond("audio_datagrams_total", before, after);
     }
 
     /** Nothing arrives, so nothing can be checked, and this one figure goes by the server's own count. */
