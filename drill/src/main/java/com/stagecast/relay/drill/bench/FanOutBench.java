@@ -131,7 +131,8 @@ final class FanOutBench {
         if (trial.client() != Trial.Client.SDK) {
             return 1;
         }
-        double frames = trial.wave() > 0 ? perSecond("deliveries_total", before, after) : (double) played / trial.seconds();
+        double frames =
+                trial.wave() > 0 ? perSecond("deliveries_total", before, after) : (double) played / trial.seconds();
         return frames / perSecond("audio_datagrams_total", before, after);
     }
 
