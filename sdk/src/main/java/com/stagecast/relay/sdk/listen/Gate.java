@@ -22,8 +22,11 @@ final class Gate {
     /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
     private static final long REORDER_NS = 30 * Timing.MS;
 
+    /** The thread can be preempted between the last look at the clock and the application's first. */
+    private static final long HAND_OVER_NS = 20 * Timing.MS;
+
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
-    private static final long SPARE_NS = 30 * Timing.MS;
+    private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
 
     private static final long FIRST_ASK_NS = 4 * Timing.MS;
     private static final long SHORTEST_ASK_AGAIN_NS = 25 * Timing.MS;
@@ -38,12 +41,16 @@ final class Gate {
     /** Repair leaves these, so that a listener who has been repairing can still reach its standby through a burst. */
     private static final int KEPT_FOR_COVER = 12;
 
+    /** One request this often is free, since it is also how the server learns of a saturated network. */
+    private static final long REPORT_NS = 250 * Timing.MS;
+
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long askAtNs = Long.MAX_VALUE;
+    private long askedNs;
     private boolean askedBefore;
     private int credit = MOST_REQUESTS_SAVED * DATAGRAMS_PER_REQUEST;
     private long lossyUntilNs;
@@ -124,7 +131,7 @@ final class Gate {
         Frame frame = sequencer.poll(nowNs);
         if (frame == null) {
             return null;
-        } else if (frame.isTooOld(nowNs)) {
+        } else if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
             late++;
             return null;
         }
@@ -163,7 +170,8 @@ final class Gate {
             askAtNs = nowNs + FIRST_ASK_NS;
         } else if (nowNs >= askAtNs) {
             // What is kept back from repeats is there for the first request of the next hole.
-            if (mayAsk(KEPT_FOR_COVER + (askedBefore ? 2 : 0))) {
+            if (mayAsk(KEPT_FOR_COVER + (askedBefore ? 2 : 0)) || nowNs - askedNs >= REPORT_NS) {
+                askedNs = nowNs;
                 server.send(new Request.Resend(mark(), upTo, server.missed()));
             }
             if (askedBefore && other != null && !other.isBusy() && mayAsk(MOST_REQUESTS_SAVED - 6)) {
@@ -198,7 +206,7 @@ final class Gate {
             Mark place = Mark.of(frame);
             boolean news = place.isAfter(from.seen);
             from.seen = news ? place : from.seen;
-            inTime = !frame.isTooOld(nowNs);
+            inTime = !frame.isTooOld(nowNs + HAND_OVER_NS);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
                 long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
