@@ -119,8 +119,10 @@ class Run {
         await until(`${member} to catch up`, () => cluster.flag(member, "log_caught_up"));
       if (beyondPromise) await until("everybody to hear again", () => this.everybodyHears());
       fault.endMs = nowMs();
-      await sleep(BETWEEN_FAULTS_MS);
+      await sleep(BETWEEN_FAULTS_MS / 2);
       if (random.pick([true, false])) await stage.handOff();
+      // Audio is not owed just after a hand-off, which would hide the start of the next fault's gap.
+      await sleep(BETWEEN_FAULTS_MS / 2);
     }
   }
 
