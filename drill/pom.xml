@@ -27,4 +27,16 @@
       <artifactId>jackson-dataformat-toml</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- A simulation takes one thread, and its compiler and collector a few more. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.25C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

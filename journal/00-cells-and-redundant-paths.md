@@ -1,6 +1,6 @@
 # What cells and redundant paths teach this design
 
-Written before any code ran. The brief fixes the family (cells, with a bridge tier between them) and leaves open how
+Written before any code ran. The requirements fix the family (cells, with a bridge tier between them) and leave open how
 brokers are chosen, how many copies cross, and where duplicates are dropped. Two older fields have answered parts of that.
 Each lesson below is our inference; the facts are the sources'.
 
@@ -22,7 +22,7 @@ second server, so even a server's death needs no door, directory or registry.
 
 ## Redundant paths
 
-**Two paths that both always run need no failure detector.** A detector behind a 3 s heartbeat is what costs the brief's
+**Two paths that both always run need no failure detector.** A detector behind a 3 s heartbeat is what costs the starting design's
 150 frames. Replication and elimination, as in DetNet and IEEE 802.1CB, sends each packet over disjoint paths and keeps
 the first copy [4]. Two copies into six cells are 600 datagrams a second, against 60 million at the edge, so the second
 lane is free where it matters.

@@ -44,7 +44,7 @@ instead of a key exchange, since otherwise every join would cost two.
 the traffic, and one implementation that behaves the same on Android and in the simulation was worth more.
 
 **Audio to listeners is encrypted once and tagged for each.** An AEAD for each listener would be 0.8 µs and a kilobyte of
-garbage a delivery: 20% of a core and 266 MB/s at the brief's load. A room key alone lets any listener forge audio to the
+garbage a delivery: 20% of a core and 266 MB/s at the target load. A room key alone lets any listener forge audio to the
 others. A signature on each frame stops that, but costs each listener 67 µs a frame. A 64-bit SipHash tag under each
 listener's own key costs 0.04 µs and nothing to collect.
 

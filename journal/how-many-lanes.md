@@ -2,7 +2,7 @@
 
 ## The problem
 
-A broker or a bridge that dies may cost 500 ms. The brief's single broker behind a 3 s heartbeat costs 150 frames. Is it
+A broker or a bridge that dies may cost 500 ms. The starting design's single broker behind a 3 s heartbeat costs 150 frames. Is it
 enough to make the heartbeat fast, or does the second lane have to run all the time? And is a third worth having?
 
 ## One lane with fast failover

@@ -11,7 +11,7 @@ import {
 } from "./record.js";
 import type { Report } from "./report.js";
 
-/** The brief's limits. They are not taken from the client, which is among what is judged. */
+/** The promised limits. They are not taken from the client, which is among what is judged. */
 const MAX_AGE_MS = 400;
 const MAX_GAP_MS = 500;
 const MAX_P99_MS = 250;

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The standard ways in and out of one voice server: WHIP, WHEP, plain RTP and WebSockets. They share its thread and its
  * admission. Build it, and call it, on that thread.
  */
-public final class Edge {
+public final class Edge implements Signalling.Openers {
     private final NodeContext context;
     private final VoiceServer voice;
     private final EdgeConfig config;
@@ -88,22 +88,24 @@ public final class Edge {
         return routes;
     }
 
-    /** WHEP. */
+    @Override
     public void play(String token, Description offer, Client client) {
         playback.play(token, offer, client);
     }
 
-    /** WHIP. */
+    @Override
     public void publish(String token, Description offer, Client client) {
         Address self = context.self().address();
         Counters counters = context.env().counters();
         ingest.open(token, 0, client, source -> Whip.accept(source, webRtc, self, offer, counters, client));
     }
 
+    @Override
     public boolean takesRtp() {
         return rtp != null;
     }
 
+    @Override
     public void registerRtp(int ssrc, String token, Client client) {
         Objects.requireNonNull(rtp, "plain RTP is off").register(ssrc, token, client);
     }

@@ -37,8 +37,4 @@ public record Link(
                 in.draw("stall_every_s", Draw.ZERO, 0.01, Table.MAX),
                 in.draw("stall_ms"));
     }
-
-    public boolean isClean() {
-        return loss == 0;
-    }
 }

@@ -2,7 +2,6 @@ package com.stagecast.relay.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.sdp.SdpException;
 import com.stagecast.relay.edge.session.Client;
@@ -22,16 +21,29 @@ import org.jspecify.annotations.Nullable;
 
 /** WHIP (RFC 9725), WHEP and the registration of plain RTP, for callers from any origin. */
 public final class Signalling {
+    /** What turns a request into a session. */
+    public interface Openers {
+        /** WHEP. */
+        void play(String token, Description offer, Client client);
+
+        /** WHIP. */
+        void publish(String token, Description offer, Client client);
+
+        boolean takesRtp();
+
+        void registerRtp(int ssrc, String token, Client client);
+    }
+
     private static final String SDP = "application/sdp";
     private static final String SESSIONS = "/v1/sessions/";
 
-    private final Edge edge;
+    private final Openers openers;
     private final Executor loop;
     private final Resources resources;
     private final Signposts signposts;
 
-    public Signalling(Edge edge, Executor loop, Resources resources, Signposts signposts) {
-        this.edge = edge;
+    public Signalling(Openers openers, Executor loop, Resources resources, Signposts signposts) {
+        this.openers = openers;
         this.loop = loop;
         this.resources = resources;
         this.signposts = signposts;
@@ -61,8 +73,8 @@ public final class Signalling {
                         .now();
             }
             return listens
-                    ? open(request, true, (token, client) -> edge.play(token, offer, client))
-                    : open(request, false, (token, client) -> edge.publish(token, offer, client));
+                    ? open(request, true, (token, client) -> openers.play(token, offer, client))
+                    : open(request, false, (token, client) -> openers.publish(token, offer, client));
         } catch (SdpException e) {
             return Response.text(400, e.getMessage() + "\n").now();
         }
@@ -70,13 +82,14 @@ public final class Signalling {
 
     private CompletionStage<Response> onRtp(Request request) {
         String ssrc = request.param("ssrc");
-        if (!edge.takesRtp()) {
+        if (!openers.takesRtp()) {
             return Response.text(403, "plain RTP is off on this node: set rtp_from in the cluster file\n")
                     .now();
         } else if (!ssrc.matches("\\d{1,10}") || Long.parseLong(ssrc) >= 1L << 32) {
             return Response.text(400, "an SSRC is a number below 2^32\n").now();
         }
-        return open(request, false, (token, client) -> edge.registerRtp(Integer.parseUnsignedInt(ssrc), token, client));
+        return open(
+                request, false, (token, client) -> openers.registerRtp(Integer.parseUnsignedInt(ssrc), token, client));
     }
 
     private CompletionStage<Response> open(Request request, boolean redirects, BiConsumer<String, Client> opener) {

@@ -39,7 +39,6 @@ public enum Syscall {
     RECVMMSG(299, 243),
     SENDMMSG(307, 269);
 
-    public static final int EAGAIN = 11;
     public static final int MSG_DONTWAIT = 0x40;
     static final int CLOEXEC = 0x80000;
     static final int NONBLOCK = 0x800;
