@@ -38,7 +38,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A broker slot has no holder and no spare"}
       - alert: RegistryWithoutLeader
-        expr: absent(stagecast_registry_leader == 1)
+        expr: absent(stagecast_log_leads{role="registry"} == 1)
         for: 10s
         labels: {severity: page}
         annotations: {summary: "Rooms and the floor cannot change; audio goes on"}

@@ -56,6 +56,9 @@ final class Engine implements AutoCloseable {
     /** Completes with the first sign that this life cannot go on. */
     final CompletableFuture<Throwable> fault = new CompletableFuture<>();
 
+    /** Whether it leads but has lately heard from no majority. Ratis does not always step down then. */
+    volatile boolean cutOff;
+
     private final Setup setup;
     private final DataDirectory directory;
     private final RaftServer server;

@@ -95,7 +95,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     /** Whether this member has caught up and knows of a leader. */
     public boolean isReady() {
         Engine engine = running;
-        return engine != null && !engine.fault.isDone() && engine.gate.isCaughtUp() && engine.leader() != null;
+        return engine != null
+                && !engine.fault.isDone()
+                && engine.gate.isCaughtUp()
+                && engine.leader() != null
+                && !engine.cutOff;
     }
 
     /** Completes if the member has stopped for a cause that only an operator can remove. */

@@ -30,6 +30,7 @@ public final class Swarm extends Loop {
     private static final int SHARED_BUFFER_BYTES = 64 << 20;
     private static final int MAX_BATCHES_PER_SOCKET = 16;
     private static final long TIMERS_YIELD_NS = 10 * Timing.MS;
+    private static final long FRESH_NS = 2 * Timing.MS;
 
     /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
     record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
@@ -56,6 +57,9 @@ public final class Swarm extends Loop {
     private final int firstPortNumber;
     private int addressesUsed;
     private long drainedNs = nowNs();
+
+    /** All that had arrived by this time has been read; 0 if this turn could not read it all. */
+    private long emptyNs;
 
     private Swarm(String name, Epoll epoll, Address local, boolean shared) throws IOException {
         super(name);
@@ -157,10 +161,11 @@ public final class Swarm extends Loop {
     protected long turn() {
         long startNs = nowNs();
         boolean drained = shared ? receive(first) : receiveFromAll();
+        emptyNs = drained ? startNs : 0;
         runPosted();
         // Timers give way briefly, so that silence is not judged while its end is waiting in the socket.
         if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
-            timers.expire(nowNs(), this::tickClient);
+            timers.expire(nowNs(), this::onTimer);
         }
         refused.add(outbox.send(first.socket()));
         long endNs = nowNs();
@@ -204,6 +209,19 @@ public final class Swarm extends Loop {
             }
         }
         return false;
+    }
+
+    /** A client that is ticked with its audio still unread would blame its server, and ask for more to be sent. */
+    private void onTimer(SwarmClient client) {
+        long nowNs = nowNs();
+        if (nowNs - emptyNs > FRESH_NS && client.machine() != null) {
+            if (!shared) {
+                receive(client.port());
+            } else if (emptyNs != 0) {
+                emptyNs = receive(first) ? nowNs : 0;
+            }
+        }
+        tickClient(client);
     }
 
     private void tickClient(SwarmClient client) {

@@ -54,6 +54,10 @@ public final class SwarmClient implements Env {
         }
     }
 
+    Swarm.Port port() {
+        return place.port();
+    }
+
     @Nullable
     Machine machine() {
         return machine;

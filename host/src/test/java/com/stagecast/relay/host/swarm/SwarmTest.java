@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Probe;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -72,6 +78,37 @@ class SwarmTest {
             });
 
             assertThat(probe.next().bytes()).containsExactly(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterAStallAClientReadsWhatArrivedBeforeItsTimerFires(boolean sharedSocket) throws Exception {
+        try (Swarm swarm = open(sharedSocket);
+                DatagramSocket server = new DatagramSocket()) {
+            CompletableFuture<String> first = new CompletableFuture<>();
+            Callable<Void> stall = () -> {
+                SwarmClient client = swarm.open();
+                client.start(new Machine() {
+                    @Override
+                    public void onDatagram(Address from, Reader datagram) {
+                        first.complete("datagram");
+                    }
+
+                    @Override
+                    public long onTick() {
+                        first.complete("timer");
+                        return Long.MAX_VALUE;
+                    }
+                });
+                server.send(new DatagramPacket(new byte[1], 1, client.address().toSocketAddress()));
+                Thread.sleep(50);
+                return null;
+            };
+
+            swarm.post(new FutureTask<>(stall));
+
+            assertThat(first.get()).isEqualTo("datagram");
         }
     }
 
