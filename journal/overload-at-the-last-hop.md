@@ -33,7 +33,16 @@ cost nothing is played, and it recovers within 1.5 s of the shortage ending.
 We first had the server count requests. It never tripped, because the requests were lost at the same bottleneck; the
 limit has to be at the sender. In the fourth row's run at 90%, the servers tripped after about 4 s, and 80% was played from then on.
 
-**This is not solved.** At 60% we last measured 35%: covers still double the audio, and searches add to it. A test for that case
-failed its limit of 45%, and only the 90% case is kept. A full cell on saturated real machines stayed collapsed in a run
-before these steps, and has not been run since. The next thing to try is to have a standby refuse covers while its own
-listeners report loss.
+## A full cell on real machines
+
+With 200,000 listeners and the hosts' network saturated, one run made 821,000 joins, 16 million questions to doors and 5.7
+million covers, and did not recover. 560,000 leases ran out, which we read as joins abandoned before their welcome came, each
+then sent audio for 7 s. So:
+
+- A seat that never pings lasts 2.5 s, and a listener that sees audio for its session goes on waiting for the welcome.
+- After three silent rounds a listener asks one door at a time. One whose link loses everything sends 100 datagrams in
+  the first 10 s and 24 in the next.
+- A search that proves needless delays the next by up to 1.5 s, and two needless covers in a row delay further ones by 120 ms.
+
+**This is not solved.** With the simulated network at 60% we last measured 35% played, since covers double the audio. A
+test for that case failed its limit of 45%, and only the 90% case is kept.

@@ -149,6 +149,23 @@ class JoinTest {
     }
 
     @Test
+    void anAddressThatChangesInMidHandshakeStillHearsWithinASecond() {
+        Show show = new Show(1, 2, 14);
+        Phone phone = join(show, show.token("ann"));
+        boolean[] changed = {false};
+        show.loses = (_, _, datagram) -> {
+            if (datagram[0] == Datagram.HELLO && !changed[0]) {
+                changed[0] = true;
+                show.world.after(0, phone::rebind);
+                return true;
+            }
+            return false;
+        };
+
+        assertThat(show.world.runUntil(() -> phone.played > 0, Timing.SECOND)).isTrue();
+    }
+
+    @Test
     void aBlockedNetworkIsNamedAndNeverCalledConnected() {
         Show show = new Show(1, 2, 7);
         Phone blocked = join(show, show.token("ann"));

@@ -84,6 +84,33 @@ class OverloadTest {
     }
 
     @Test
+    void aRushThroughANetworkThatLosesHalfJoinsEachListenerAboutOnce() {
+        Show show = new Show(Scale.of(1, 2, LISTENERS_EACH), 6);
+        for (int n = 0; n < LISTENERS_EACH; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20).loss = 0.5;
+        }
+
+        show.run(20_000);
+        assertThat(show.count("joins_total")).isLessThan(LISTENERS_EACH * 5 / 4);
+        assertThat(show.phones).allMatch(phone -> phone.played > 0);
+    }
+
+    @Test
+    void aListenerWhoseLinkLosesEverythingSoonSendsLittle() {
+        Show show = new Show(3, 4, 7);
+        List<Phone> crowd = show.seat(20, 20);
+        crowd.forEach(phone -> phone.offline = true);
+        show.run(10_000);
+        crowd.forEach(Phone::startCounting);
+
+        show.run(10_000);
+        assertThat(crowd).allMatch(phone -> phone.sent <= 40);
+        crowd.forEach(phone -> phone.offline = false);
+        show.run(4000);
+        assertThat(crowd).allMatch(phone -> phone.played > 0);
+    }
+
+    @Test
     void aCrowdAtAFullServersDoorCostsTheSeatedNothing() {
         Show show = new Show(Scale.of(1, 1, LISTENERS_EACH), 3);
         fill(show, 1);

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class RemoteSeat extends Seat {
     private static final long LEASE_NS = Request.LEASE_MS * Timing.MS;
 
+    /** In a rush many give up on a join before its welcome arrives, and audio to those only lengthens the rush. */
+    private static final long FIRST_LEASE_NS = 2500 * Timing.MS;
+
     /** A listener may have the server read or send 100 datagrams a second, and a second's worth at once. */
     private static final long COST_NS = 10 * Timing.MS;
 
@@ -70,6 +73,7 @@ final class RemoteSeat extends Seat {
     void onHelloAgain(long nowNs) {
         Reply answer = state == State.JOINING ? new Reply.Pending() : welcome;
         if (answer != null && spend(nowNs)) {
+            leaseEndNs = Math.min(nowNs + FIRST_LEASE_NS, helloNs + LEASE_NS);
             server.send(session, answer);
         }
     }
@@ -134,7 +138,7 @@ final class RemoteSeat extends Seat {
     }
 
     private void welcome(Reply.@Nullable Joined joined, Reply.@Nullable Standby advice, long nowNs) {
-        leaseEndNs = nowNs + LEASE_NS;
+        leaseEndNs = nowNs + FIRST_LEASE_NS;
         AudioKeys keys = new AudioKeys(audience.broadcast.roomKey, tagHigh, tagLow);
         welcome = new Reply.Welcome(helloNs / 1000, keys, joined, advice);
         server.send(session, welcome);

@@ -23,6 +23,9 @@ final class Failover {
     /** A server is allowed this much more while it is busy, and for a while after its standby proved no better. */
     private static final long PATIENCE_NS = 120 * Timing.MS;
 
+    /** What patience, slack and the trip to the standby may take together, leaving time to ask again within 500 ms. */
+    private static final long LONGEST_DETOUR_NS = 280 * Timing.MS;
+
     private static final long PATIENT_FOR_NS = 2 * Timing.SECOND;
 
     private static final long PING_AFTER_NS = 200 * Timing.MS;
@@ -116,7 +119,10 @@ final class Failover {
             owed = nowNs < patientUntilNs ? Mark.NONE : owed;
             waitUntilNs = Math.min(waitUntilNs, owedByNs(server));
             if (nowNs < waitUntilNs && !server.isUnfed(nowNs)) {
-                return waitUntilNs;
+                if (nowNs < patientUntilNs && nowNs >= server.promisedByNs()) {
+                    patientUntilNs = nowNs + PATIENT_FOR_NS; // it lasts for as long as it is needed
+                }
+                return nowNs < server.promisedByNs() ? Math.min(waitUntilNs, server.promisedByNs()) : waitUntilNs;
             }
         }
         if (server == null || moving || !isSound(server, nowNs)) {
@@ -125,6 +131,8 @@ final class Failover {
         }
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
         if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
+            // One needless cover is the price of a short gap. Several in a row mean that everything is a little late.
+            patientUntilNs = nowNs - restedNs < PATIENT_FOR_NS ? nowNs + PATIENT_FOR_NS : patientUntilNs;
             rest(standby, nowNs);
         }
         long dueNs = Math.min(server.promisedByNs(), owedByNs(server));
@@ -147,10 +155,11 @@ final class Failover {
 
     /** On a lossy link, one missing bundle is no reason to ask for a second stream. */
     private long patienceNs(Line server, long nowNs) {
-        if (nowNs < patientUntilNs || server.isBusy()) {
-            return server.isBusy() && gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS;
+        if (server.isBusy()) {
+            return gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS;
         }
-        return gate.isLossy(nowNs) ? server.holdNs() : 0;
+        long wantedNs = nowNs < patientUntilNs ? PATIENCE_NS : gate.isLossy(nowNs) ? server.holdNs() : 0;
+        return Math.min(wantedNs, LONGEST_DETOUR_NS - server.holdNs() - server.slackNs() - server.rttNs());
     }
 
     private long owedByNs(Line server) {

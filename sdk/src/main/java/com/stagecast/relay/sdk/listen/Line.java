@@ -115,6 +115,11 @@ final class Line {
         return session != null;
     }
 
+    /** Whether anything at all has come in answer to the hello. */
+    boolean isHelloAnswered() {
+        return session != null && Math.max(heardNs, busyUntilNs) > helloNs;
+    }
+
     /** How often the server has answered the handshake by saying that it is busy. */
     int busyAnswers() {
         return busyAnswers;
@@ -224,7 +229,9 @@ final class Line {
     void onHandshake(int type, Reader in) {
         if (dialer != null) {
             dialer.onDatagram(type, in);
-            if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
+            if (type == Datagram.AUDIO) {
+                heardNs = env.nowNs(); // we are seated, and the welcome is worth waiting for
+            } else if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
                 long forNs = dialer.busyForNs();
                 busyUntilNs = env.nowNs() + forNs + Jitter.below(env, forNs / 8);
                 busyAnswers++;

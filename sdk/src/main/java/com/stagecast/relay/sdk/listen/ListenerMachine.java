@@ -315,8 +315,8 @@ public final class ListenerMachine implements Machine {
     private Search.Goal goal(boolean moving, long nowNs) {
         Line server = lines.server();
         Line standby = lines.standby();
-        long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs;
-        boolean serverAnswers = server != null && silentNs > 0 && server.heardNs() > silentSinceNs;
+        long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs - search.hesitationNs(nowNs);
+        boolean serverAnswers = server != null && silentSinceNs != 0 && server.heardNs() > silentSinceNs;
         boolean cellAnswers = answers(standby, nowNs) || (serverAnswers && answers(server, nowNs));
         if (seating == null) {
             return Search.Goal.ANY_SERVER;

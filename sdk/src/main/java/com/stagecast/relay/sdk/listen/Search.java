@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Ticket;
 import com.stagecast.relay.protocol.time.Jitter;
@@ -26,11 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class Search implements Locator.Events {
     private static final long OFFER_WAIT_NS = 350 * Timing.MS;
 
+    /** Outlasts four hellos. If our address has changed since the offer, the server drops them all without a word. */
+    private static final long FIRST_ANSWER_WAIT_NS = 640 * Timing.MS;
+
     /** A server that is working on a join says so whenever the hello is repeated. */
     private static final long ANSWER_WAIT_NS = 1200 * Timing.MS;
 
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
+
+    private static final long FIRST_HESITATION_NS = 400 * Timing.MS;
+    private static final long LONGEST_HESITATION_NS = 1500 * Timing.MS;
+    private static final long HESITATE_FOR_NS = 10 * Timing.SECOND;
 
     /** A room that has just been made may be news to a door. */
     private static final long UNKNOWN_ROOM_PATIENCE_NS = 3 * Timing.SECOND;
@@ -54,6 +62,8 @@ final class Search implements Locator.Events {
     private @Nullable Line line;
     private long askAtNs = Long.MAX_VALUE;
     private long askedNs;
+    private long calledOffNs;
+    private long hesitationNs;
     private long offerWaitNs;
     private long mayHaveJoinedUntilNs;
     private long unknownRoomSinceNs;
@@ -99,6 +109,11 @@ final class Search implements Locator.Events {
         return nowNs < mayHaveJoinedUntilNs;
     }
 
+    /** How much longer than usual to wait before a search, because the last ones were called off as needless. */
+    long hesitationNs(long nowNs) {
+        return nowNs - calledOffNs < HESITATE_FOR_NS ? hesitationNs : 0;
+    }
+
     /** Dials a server of the cell with the ticket. Null without one. */
     @Nullable
     Line dial(Reply.Standby standby) {
@@ -113,7 +128,11 @@ final class Search implements Locator.Events {
         if (newGoal == goal || seeThrough) {
             return;
         }
-        failures = newGoal == Goal.NONE ? 0 : failures;
+        if (newGoal == Goal.NONE) {
+            hesitationNs = Math.min(LONGEST_HESITATION_NS, 2 * hesitationNs(nowNs) + FIRST_HESITATION_NS);
+            calledOffNs = nowNs;
+            failures = 0;
+        }
         askAtNs = newGoal == Goal.NONE ? Long.MAX_VALUE : failures == 0 ? nowNs : nowNs + pauseNs(0);
         goal = newGoal;
         hangUp();
@@ -279,8 +298,11 @@ final class Search implements Locator.Events {
     }
 
     private long giveUpNs(Line dialled) {
-        long waitNs = dialled.hasSaidHello() ? ANSWER_WAIT_NS : offerWaitNs;
-        return Math.max(dialled.heardNs(), dialled.busyUntilNs()) + waitNs;
+        long helloWaitNs = dialled.isHelloAnswered() ? ANSWER_WAIT_NS : FIRST_ANSWER_WAIT_NS + dialled.rttNs();
+        long waitNs = dialled.hasSaidHello() ? helloWaitNs : offerWaitNs;
+        // After failures the network is more likely lossy than the server dead, and an abandoned join costs a seat.
+        long patientNs = Math.max(dialled.heardNs(), dialled.busyUntilNs()) + waitNs * (1 + Math.min(failures, 2));
+        return Math.min(patientNs, Math.max(dialled.dialedNs, dialled.busyUntilNs()) + Acceptor.COOKIE_PERIOD_NS);
     }
 
     private long pauseNs(long atLeastNs) {

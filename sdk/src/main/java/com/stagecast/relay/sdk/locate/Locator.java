@@ -27,9 +27,12 @@ public final class Locator {
     private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
     private static final int ROUNDS_AT_DOORS = 5;
     private static final int SECOND_TRY_ROUND = 3;
+    private static final int SILENT_ROUNDS_TO_BE_WARY = 3;
     private static final int ROUNDS_AT_CELLS = 4;
     private static final long FIRST_PAUSE_NS = 200 * Timing.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
+    private static final long LONGEST_SILENT_PAUSE_NS = 3 * Timing.SECOND;
+    private static final long WARY_FOR_NS = 15 * Timing.SECOND;
     private static final long AVOID_FOR_NS = 15 * Timing.SECOND;
 
     private final Env env;
@@ -44,6 +47,7 @@ public final class Locator {
     private Locate.@Nullable Purpose purpose;
     private String preferredCell = "";
     private int failures;
+    private long waryUntilNs;
     private @Nullable Attempt attempt;
     private long dueNs = Long.MAX_VALUE;
 
@@ -154,6 +158,9 @@ public final class Locator {
             fail(shortlist == null ? current.refusal : shortlist.refusal());
             return;
         }
+        if (shortlist == null && current.refusal == null && current.rounds >= SILENT_ROUNDS_TO_BE_WARY) {
+            waryUntilNs = env.nowNs() + WARY_FOR_NS;
+        }
         current.rounds++;
         dueNs = env.nowNs() + current.roundNs;
         if (shortlist == null) {
@@ -171,14 +178,22 @@ public final class Locator {
         List<Address> doors = relay.doors();
         // A silent door may be swamped, so each is asked twice at most, and the second time only after a long wait.
         int allowed = doors.size() * (current.rounds < SECOND_TRY_ROUND ? 1 : 2) - current.questions;
-        for (int left = Math.min(current.rounds, allowed); left > 0; left--) {
+        int width = isWary() ? 1 : current.rounds;
+        for (int left = Math.min(width, allowed); left > 0; left--) {
             current.questions++;
             nextDoor = (nextDoor + 1) % doors.size();
             ask(current, doors.get(nextDoor), step);
         }
-        for (int left = learnedDoors.isEmpty() ? 0 : current.rounds - 1; left > 0; left--) {
+        for (int left = learnedDoors.isEmpty() ? 0 : isWary() ? 1 - current.rounds % 2 : current.rounds - 1;
+                left > 0;
+                left--) {
             ask(current, learnedDoors.get(env.random().nextInt(learnedDoors.size())), step);
         }
+    }
+
+    /** Doors that have lately been silent are more likely behind a full network than dead, and more questions hurt. */
+    private boolean isWary() {
+        return env.nowNs() < waryUntilNs;
     }
 
     private void onSeats(Attempt current, Route.Seats seats) {
@@ -218,7 +233,8 @@ public final class Locator {
     }
 
     private void fail(@Nullable Reason reason) {
-        long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
+        long longestNs = reason == null ? LONGEST_SILENT_PAUSE_NS : LONGEST_PAUSE_NS;
+        long pauseNs = Math.min(longestNs, FIRST_PAUSE_NS << Math.min(failures, 8));
         failures += reason == null ? 2 : 1;
         attempt = null;
         dueNs = env.nowNs() + pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4);
