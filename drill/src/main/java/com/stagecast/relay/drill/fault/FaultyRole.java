@@ -35,6 +35,9 @@ final class FaultyRole implements Env, Machine {
     private @Nullable Machine machine;
     private @Nullable Flood flood;
 
+    /** Noise can look like audio, but it is the drill that sends it, so it is not held against the role. */
+    private boolean sendingNoise;
+
     FaultyRole(Harness harness, Role role, Env host) {
         this.harness = harness;
         this.role = role;
@@ -86,7 +89,9 @@ final class FaultyRole implements Env, Machine {
         }
         long next = machine().onTick();
         if (flood != null) {
+            sendingNoise = true;
             next = Math.min(next, flood.onTick());
+            sendingNoise = false;
         }
         if (!delayed.isEmpty()) {
             delayed.release(nowNs(), wire);
@@ -101,7 +106,7 @@ final class FaultyRole implements Env, Machine {
         long delayNs = conditions.delayNs();
         if (peer != null) {
             delayNs += harness.distanceNs(peer);
-            if (datagram[0] == Datagram.SEALED && length >= AUDIO_BYTES && role != Role.VOICE) {
+            if (datagram[0] == Datagram.SEALED && length >= AUDIO_BYTES && role != Role.VOICE && !sendingNoise) {
                 audioSentNs.computeIfAbsent(peer.name(), _ -> new long[1])[0] = nowNs();
             }
         }

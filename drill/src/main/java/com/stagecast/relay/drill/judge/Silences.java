@@ -67,7 +67,7 @@ final class Silences {
         String what = "%s%s heard nothing from %.3f s%s"
                 .formatted(gap.who(), gap.cleanLink() ? "" : " (lossy link)", gap.fromNs() / 1e9, until);
         String cell = gap.who().cell();
-        Optional<Incident> failure = evidence.failureOf(cell, gap.fromNs(), gap.toNs());
+        Optional<Incident> failure = evidence.failureOf(cell, gap.heardUpToNs(), gap.toNs());
         if (failure.isPresent()) {
             measure(Key.REJOIN_S, gap.lengthNs() / 1e9, gap.toNs(), what, cell, failure.map(Incident::id));
             rejoins.add(gap);
@@ -114,7 +114,7 @@ final class Silences {
         } else {
             tally.add(Tally.Sum.LOSSY_MISSED, missed * wait.listeners());
         }
-        Period.Gap gap = new Period.Gap(owedNs, wait.fromNs(), wait.toNs(), wait.who(), clean);
+        Period.Gap gap = new Period.Gap(owedNs, wait.fromNs(), wait.fromNs(), wait.toNs(), wait.who(), clean);
         judge(gap, clean ? inFaults * wait.listeners() : 0, " to its end");
     }
 

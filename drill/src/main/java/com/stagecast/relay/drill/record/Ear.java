@@ -32,7 +32,7 @@ public final class Ear {
     private long seatedNs = Long.MAX_VALUE;
     private long onServerSinceNs;
 
-    // The last frame of speech, and where it was played.
+    // The last frame of speech, and where it was played. Before the first, a silence begins at the first seat.
     private int lastSlot = -1;
     private int lastOwed;
     private long lastPlayedNs;
@@ -83,7 +83,11 @@ public final class Ear {
         noteCellHeld(nowNs);
         who = new Who(who.listener(), room.name(), server, cellName);
         cell = tally.cell(cellName);
-        seatedNs = Math.min(seatedNs, nowNs);
+        if (nowNs < seatedNs) {
+            seatedNs = nowNs;
+            lastWho = who;
+            lastCell = cell;
+        }
     }
 
     public void onFrame(Frame frame, long nowNs) {
@@ -118,7 +122,6 @@ public final class Ear {
         noteCellHeld(nowNs);
         if (!hasHeard()) {
             endFirstWait(nowNs, false);
-            lastWho = who;
         }
         long silentSinceNs = hasHeard() ? script.captureNs(lastSlot + 1) : Math.min(seatedNs, nowNs);
         long fromNs = excuses.blamedFromNs(silentSinceNs, nowNs, script);
@@ -155,7 +158,7 @@ public final class Ear {
         }
         Period ending = lastCell.period(period);
         if (ending.isLongest(gapNs, cleanLink)) {
-            ending.add(new Period.Gap(gapNs, lastPlayedNs, nowNs, lastWho, cleanLink));
+            ending.add(new Period.Gap(gapNs, script.captureNs(lastSlot), lastPlayedNs, nowNs, lastWho, cleanLink));
         }
         // What a link loses in a silence may be beacons, and what it loses in a fault is not in the share.
         if (excuses.lostFrames() > 0 && silenceNs == 0 && programme.faultyNs(lastPlayedNs, nowNs) == 0) {

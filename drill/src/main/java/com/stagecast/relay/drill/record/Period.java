@@ -17,8 +17,13 @@ public final class Period {
     /** Kept apart, since waits for repairs would hide what a fault does. */
     public @Nullable Gap lossyGap;
 
-    /** The time between two played frames; {@code lengthNs} leaves out silence and the link's own losses. */
-    public record Gap(long lengthNs, long fromNs, long toNs, Who who, boolean cleanLink) {}
+    /**
+     * The time between two played frames.
+     *
+     * @param lengthNs leaves out silence and the link's own losses
+     * @param heardUpToNs when the first of the two was captured. It may have been played after its cell had died
+     */
+    public record Gap(long lengthNs, long heardUpToNs, long fromNs, long toNs, Who who, boolean cleanLink) {}
 
     boolean isLongest(long gapNs, boolean cleanLink) {
         Gap known = cleanLink ? cleanGap : lossyGap;

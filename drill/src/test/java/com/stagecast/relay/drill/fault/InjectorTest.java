@@ -121,6 +121,16 @@ class InjectorTest implements Audience {
     }
 
     @Test
+    void aFloodsNoiseIsNotTakenForAudioToADeadServer() {
+        inject(Kind.DESTROY, Target.VOICE, Pick.BUSIEST);
+        run(11 * SECOND);
+        inject(Kind.FLOOD, Target.BROKER, Pick.RANDOM);
+        run(SECOND);
+
+        assertThat(rig.staleSendNs()).isLessThan(SECOND);
+    }
+
+    @Test
     void undoingOneFaultLeavesAnotherOnTheSameNode() {
         Injection step = inject(Kind.CLOCK_STEP, Target.VOICE, Pick.BUSIEST);
         assertThat(inject(Kind.CRASH, Target.VOICE, Pick.BUSIEST).victims()).isEqualTo(step.victims());

@@ -139,6 +139,31 @@ class SilencesTest {
     }
 
     @Test
+    void takesACellForFailedOnlyUntilItDeliversAFrameFromAfterItsFault() {
+        for (int framesSince : new int[] {0, 1}) {
+            Broadcast run = new Broadcast(1, FAULT + LIMITS);
+            run.incidents.add(incident(List.of("cell-2"), false));
+            int first = run.slotAt(7) + 1 + framesSince;
+            run.playAllBut(run.seat("cell-2", true), slot -> slot >= first && slot < first + 40);
+            Report report = run.judge();
+            assertThat(report.value(Key.GAP_MS)).isEqualTo(framesSince == 0 ? 20 : 820);
+        }
+    }
+
+    @Test
+    void chargesTheSilenceOfAListenerThatNeverHeardToTheCellInWhichItBegan() {
+        for (String failed : List.of("cell-1", "cell-2")) {
+            Broadcast run = new Broadcast(1, FAULT + LIMITS);
+            run.incidents.add(incident(List.of(failed), false));
+            run.seat("cell-1", true).onSeated("cell-2-voice-1", "cell-2", 6 * SECOND);
+            Report report = run.judge();
+            assertThat(report.value(failed.equals("cell-1") ? Key.REJOIN_S : Key.GAP_MS))
+                    .isEqualTo(failed.equals("cell-1") ? 9.99 : 9990);
+            assertThat(report.verdict()).isEqualTo(Verdict.FAILED);
+        }
+    }
+
+    @Test
     void countsMovesAndEvictionsThatNoFaultExplains() {
         Broadcast run = new Broadcast(1, FAULT);
         run.incidents.add(incident(List.of("cell-2"), false));
