@@ -23,6 +23,7 @@ public final class Link {
     private final boolean dialed;
     private final Allowance allowance = new Allowance();
     private @Nullable Session session;
+    private @Nullable Session displaced;
     private PeerClock clock = new PeerClock();
     private long heardNs;
     private long catalogVersion;
@@ -89,11 +90,22 @@ public final class Link {
         return session;
     }
 
+    /** On a link that we accepted, the session before this one. Its holder may turn out to be the one that lives. */
+    @Nullable
+    Session displaced() {
+        return displaced;
+    }
+
+    boolean isDisplaced(long sessionId) {
+        return displaced != null && displaced.id() == sessionId;
+    }
+
     Allowance allowance() {
         return allowance;
     }
 
     void start(Session newSession) {
+        displaced = dialed ? null : session;
         session = newSession;
         clock = new PeerClock();
         catalogVersion = 0;

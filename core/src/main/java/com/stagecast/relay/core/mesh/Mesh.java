@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +121,7 @@ public final class Mesh implements Machine {
             } else if (type == Datagram.HELLO) {
                 doorway.onHello(from, id, in, guests);
             } else if (link != null) {
-                onSealed(link, link.session(), in);
+                onSealed(link, link.isDisplaced(id) ? link.displaced() : link.session(), in);
             } else if (call != null && type == Datagram.SEALED) {
                 onSealed(call.link(), call.dialer().session(), in);
             } else if (call != null) {
@@ -164,9 +165,18 @@ public final class Mesh implements Machine {
         if (calls.remove(session.id()) != null) {
             start(link, session);
         }
-        link.heard();
         link.allowance().spend(env.nowNs());
-        Handler handler = handlers.get(message.choice(Topic.values()));
+        Topic topic = message.choice(Topic.values());
+        if (link.isDisplaced(session.id())) {
+            if (topic != Topic.PING) {
+                env.counters().dropped("unknown_session").increment();
+                return;
+            }
+            // A second copy of a node took the link, but the first lives, and need not find that out and dial again.
+            start(link, session);
+        }
+        link.heard();
+        Handler handler = handlers.get(topic);
         if (handler == null) {
             throw new MalformedException("this role reads no such topic");
         }
@@ -184,17 +194,18 @@ public final class Mesh implements Machine {
     }
 
     private void start(Link link, Session session) {
-        endSession(link);
+        endSessions(link);
         link.start(session);
-        bySession.put(session.id(), link);
+        sessionsOf(link).forEach(each -> bySession.put(each.id(), link));
         ping(link);
     }
 
-    private void endSession(Link link) {
-        Session old = link.session();
-        if (old != null) {
-            bySession.remove(old.id());
-        }
+    private void endSessions(Link link) {
+        sessionsOf(link).forEach(each -> bySession.remove(each.id()));
+    }
+
+    private static Stream<Session> sessionsOf(Link link) {
+        return Stream.concat(Stream.ofNullable(link.session()), Stream.ofNullable(link.displaced()));
     }
 
     private void tendLinks(long now) {
@@ -245,7 +256,7 @@ public final class Mesh implements Machine {
     }
 
     private void drop(Link link) {
-        endSession(link);
+        endSessions(link);
         calls.values().removeIf(call -> call.link() == link);
         links.remove(new Peer(link.node(), link.role(), link.isDialed()));
         linksByRole.remove(link.role());

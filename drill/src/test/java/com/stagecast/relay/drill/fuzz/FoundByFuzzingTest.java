@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims.Access;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -17,7 +20,9 @@ import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +37,33 @@ class FoundByFuzzingTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5, 8})
     void aLinksFirstBurstOfLossMayHitTheRequestsToTheStandby(int burst) {
+        ListenerMachine listener = listenFromAfar();
+        toLose = burst;
+        cluster.fleet()
+                .kill(cluster.node(Objects.requireNonNull(listener.seating()).server())
+                        .node());
+        assertHearsOn();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60, 100})
+    void bridgesGetTheirLinksBackFromACopyThatTookThemAndDied(int floodMs) {
+        listenFromAfar();
+        Conditions flooding = new Conditions(0, 0, 0, false, false, true, Set.of(), 0, 0);
+        List<SimNode> bridges = cluster.nodes(Role.BRIDGE);
+        bridges.forEach(bridge -> cluster.fleet().impose(bridge.node(), flooding));
+        world.runFor(floodMs * MS);
+        bridges.forEach(bridge -> cluster.fleet().impose(bridge.node(), Conditions.NONE));
+        assertHearsOn();
+    }
+
+    private void assertHearsOn() {
+        world.runFor(2 * SECOND);
+        assertThat(world.nowNs() - playedNs).isLessThan(50 * MS);
+        assertThat(longestGapNs).isLessThanOrEqualTo(500 * MS);
+    }
+
+    private ListenerMachine listenFromAfar() {
         cluster.ok(new Write.CreateRoom("match"));
         cluster.ok(new Write.GrantFloor("match", "caster"));
         SimProcess studio = cluster.client();
@@ -51,14 +83,7 @@ class FoundByFuzzingTest {
         world.runFor(4 * SECOND);
 
         longestGapNs = 0;
-        toLose = burst;
-        cluster.fleet()
-                .kill(cluster.node(Objects.requireNonNull(listener.seating()).server())
-                        .node());
-        world.runFor(2 * SECOND);
-
-        assertThat(world.nowNs() - playedNs).isLessThan(50 * MS);
-        assertThat(longestGapNs).isLessThanOrEqualTo(500 * MS);
+        return listener;
     }
 
     private void farAndLosing(Address phone) {
