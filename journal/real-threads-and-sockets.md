@@ -25,6 +25,9 @@ The first version waited on its sockets whenever a turn had found nothing. In a 
 which I put down to waking those threads. A swarm now looks every millisecond and is never woken. That symbol still took 5 to 7% afterwards (with ordinary UDP, so not
 like for like): the rest is epoll's ready list, which the peers' listeners charge their servers too.
 
+A swarm that had fallen behind also fired a listener's timer while that listener's audio lay unread, so it asked its standby for cover and doubled the swarm's work. Once it is 2 ms behind,
+a swarm now reads a client's socket before its timer.
+
 Through the whole drill path (link model, SDK, judge), three hosts of 1,500 listeners ran side by side in one drill, each on its own core, at 3 frames a datagram:
 
 | JVM | CPU in 8 s | µs a datagram | Resident |

@@ -44,8 +44,8 @@ A wrong checksum fails silently, so the test's judge is a second network namespa
 
 Fan-out logic stays on one thread, and only the kernel's work is spread. The voice thread copies each datagram into the ring of one sender, chosen by address, so order holds for each listener.
 When a ring is full the voice thread waits rather than drops: a drop there would hit heartbeats and handshakes too, and waiting is what it would do if it sent by itself.
-One or two datagrams for an idle sender are sent directly, so a quiet server wakes nobody. That 4 cores serve 3.5 times what one does is **not shown**: the load needs about three times the server's cores, and both
-runs that were tried shared those with other work and timed out. Two cores held 4,400 listeners at 8.34 µs a delivery, against 8.0 on one core.
+One or two datagrams for an idle sender are sent directly, so a quiet server wakes nobody. Four cores held 9,500 listeners at 7.2 µs a delivery. One held 2,700 at 7.3 and, a minute later, 3,000 at 6.3,
+so the machine varies by more than the hand-over costs, and the target of 3.5 times is not shown. Earlier runs, on cores that other work was using, did not hold or timed out.
 
 ## The collector
 
@@ -57,4 +57,5 @@ A server on two cores played to 1,500 listeners while 4,000 more joined, one run
 | G1, asked for 5 ms, with huge pages | 19.6, 16.3, 11.5 | 3.5 s | 13.0 |
 
 G1 is a little cheaper and breaks the limit of 10 ms, so nodes run ZGC. On cores that other work was fighting for, ZGC's own pauses stayed at 0.1 ms, but reaching one took up to 77 ms; Serial paused for 38 ms there.
-The nodes of `stagecast up` use Serial and the first compiler only, to start quickly and stay small. An ahead-of-time cache might shorten their start, and has not been tried.
+The nodes of `stagecast up` use Serial and the first compiler only, to start quickly and stay small. An ahead-of-time cache (`-XX:AOTCache`) had seven of them ready on two cores in 9.0 and 10.8 s, against 14.4 and 13.8 s
+beside it. Training and writing its 66 MB took 19 s, which every fresh build would pay before its first demo, so it is not used.
