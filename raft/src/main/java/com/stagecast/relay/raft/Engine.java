@@ -58,9 +58,6 @@ final class Engine implements AutoCloseable {
     /** Completes with the first sign that this life cannot go on. */
     final CompletableFuture<Throwable> fault = new CompletableFuture<>();
 
-    /** Whether it leads but has lately heard from no majority. Ratis does not always step down then. */
-    volatile boolean cutOff;
-
     private final Setup setup;
     private final DataDirectory directory;
     private final RaftServer server;
@@ -121,8 +118,8 @@ final class Engine implements AutoCloseable {
                 && hearsMajority();
     }
 
-    /** Ratis checks this only when a leader has been idle for an election timeout, which a busy one never is. */
-    private boolean hearsMajority() {
+    /** Always true of a follower. Ratis itself does not step down while a leader that is cut off is kept busy. */
+    boolean hearsMajority() {
         List<FollowerInfo> followers = transport.followers();
         long heard = followers.stream()
                 .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < ALONE_AFTER_MS)

@@ -99,7 +99,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                 && !engine.fault.isDone()
                 && engine.gate.isCaughtUp()
                 && engine.leader() != null
-                && !engine.cutOff;
+                && engine.hearsMajority();
     }
 
     /** Completes if the member has stopped for a cause that only an operator can remove. */

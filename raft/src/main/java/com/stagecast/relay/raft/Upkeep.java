@@ -50,12 +50,10 @@ final class Upkeep {
             compact();
             List<FollowerInfo> followers = engine.transport.followers();
             handOverIfSlow(followers);
-            List<FollowerInfo> silent = followers.stream()
-                    .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > REDIAL_AFTER_MS)
-                    .toList();
-            engine.cutOff = engine.leads() && 2 * silent.size() > followers.size();
             if (++ticks % (REDIAL_AFTER_MS / TICK_MS) == 0) {
-                silent.forEach(follower -> engine.transport.redial(follower.getId()));
+                followers.stream()
+                        .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > REDIAL_AFTER_MS)
+                        .forEach(follower -> engine.transport.redial(follower.getId()));
             }
         }
     }
@@ -129,7 +127,7 @@ final class Upkeep {
     private void publish() {
         Counters counters = setup.counters();
         counters.get("log_caught_up").set(engine.gate.isCaughtUp() ? 1 : 0);
-        counters.get("log_leads").set(engine.leads() && !engine.cutOff ? 1 : 0);
+        counters.get("log_leads").set(engine.leads() ? 1 : 0);
         counters.get("log_term").set(engine.info().getCurrentTerm());
         counters.get("log_applied_index").set(replica.appliedIndex());
     }
