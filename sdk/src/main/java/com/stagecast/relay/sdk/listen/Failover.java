@@ -43,6 +43,7 @@ final class Failover {
     private boolean inDoubt;
     private long doubtedNs;
     private long restedNs;
+    private long newAddressNs;
     private long patientUntilNs;
     private long soundAgainNs;
     private long failedSinceNs;
@@ -72,10 +73,16 @@ final class Failover {
         return server != null && server.isSound(nowNs) && nowNs < owedByNs(server);
     }
 
-    /** Asks again at once, of a standby that is new or has just learnt our address. */
+    /** Asks again at once, of a standby that is new. */
     void coverAfresh() {
         coverAtNs = 0;
         coversUnanswered = 0;
+    }
+
+    /** A server has asked us to prove a new address, which explains its silence. */
+    void onNewAddress(long nowNs) {
+        newAddressNs = nowNs;
+        coverAfresh();
     }
 
     /** Starts again with a new server. */
@@ -132,7 +139,8 @@ final class Failover {
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
         if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
             // One needless cover is the price of a short gap. Several in a row mean that everything is a little late.
-            patientUntilNs = nowNs - restedNs < PATIENT_FOR_NS ? nowNs + PATIENT_FOR_NS : patientUntilNs;
+            boolean needlessAgain = nowNs - restedNs < PATIENT_FOR_NS && nowNs - newAddressNs > PATIENT_FOR_NS;
+            patientUntilNs = needlessAgain ? nowNs + PATIENT_FOR_NS : patientUntilNs;
             rest(standby, nowNs);
         }
         long dueNs = Math.min(server.promisedByNs(), owedByNs(server));

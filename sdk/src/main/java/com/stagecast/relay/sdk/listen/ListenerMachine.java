@@ -197,7 +197,7 @@ public final class ListenerMachine implements Machine {
         } else if (reply instanceof Reply.Challenge challenge) {
             line.onChallenge(challenge.nonce());
             lines.onNewAddress(line);
-            failover.coverAfresh();
+            failover.onNewAddress(nowNs);
         } else if (reply instanceof Reply.End end) {
             onEnd(line, end, nowNs);
         }
