@@ -60,3 +60,10 @@ Firefox ESR 153, over TLS, one run: the stock player lost no packet at the kill,
 13 s, and `failed` between 29 and 33 s, because it never moves its consent checks to the standby. The browser client
 beside it was on a new server with a new standby within 5 s, without leaving `connected`. Firefox's audio ran on a mock
 device with a slow clock, so that run says nothing about concealment.
+
+## A standby that was dead from the start
+
+The browser test of a second standby failed now and then. Logging the client's status showed the pattern: the failures had
+reconnected within a second of the kill, and then never had a standby. A dead server counts as live for 700 ms, so it could
+be chosen as the new standby. The client reconnected only when `standby` went from true to false, and here it was never
+true. Now the server, which knows whom it chose, asks the client to move whenever that standby is gone.

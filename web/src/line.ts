@@ -15,7 +15,7 @@ export interface Status {
   ageMs: number;
   /** Whether another server would carry on unasked if this one died. */
   standby: boolean;
-  /** Whether the server is being drained. */
+  /** Whether to connect again, because the server is being drained or the standby is gone. */
   move: boolean;
   /** Whether this speaker's audio reaches the room. */
   onAir: boolean;

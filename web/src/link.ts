@@ -56,12 +56,11 @@ export class Link {
   }
 
   #onStatus(status: Status): void {
-    const lostStandby = this.status?.standby === true && !status.standby;
     this.status = status;
     this.onStatus(this);
-    if (status.move || lostStandby) {
+    if (status.move) {
       this.stillPlays = true;
-      this.fail(new RelayError(status.move ? "draining" : "standby_lost"));
+      this.fail(new RelayError("asked_to_move"));
     }
   }
 }

@@ -57,10 +57,7 @@ final class Show implements Client {
         cluster.ok(new Write.GrantFloor(ROOM, "ana"));
 
         owner = cluster.nodes(Role.VOICE).getFirst().node();
-        String token = cluster.token("fan", ROOM, Claims.Access.LISTENER);
-        edges.on(owner).play(token, new Description(WhepPlayer.offer(IDENTITY, seed)), this);
-        assertThat(cluster.world().runUntil(() -> answer != null, Timing.SECOND))
-                .isTrue();
+        call("fan", seed);
 
         phone = cluster.client();
         player = phone.run(new WhepPlayer(
@@ -83,6 +80,15 @@ final class Show implements Client {
         edges.shakeHandsUntil(() -> player.isSecured() && session.status().hasStandby());
         run(1000);
         assertThat(packets).isNotEmpty();
+    }
+
+    /** Offers to the owner, and makes the session that it opens the current one. */
+    void call(String participant, long seed) throws Exception {
+        answer = null;
+        String token = cluster.token(participant, ROOM, Claims.Access.LISTENER);
+        edges.on(owner).play(token, new Description(WhepPlayer.offer(IDENTITY, seed)), this);
+        assertThat(cluster.world().runUntil(() -> answer != null, Timing.SECOND))
+                .isTrue();
     }
 
     static Address portOf(Node node) {

@@ -86,6 +86,20 @@ class WhepFailoverTest {
 
         assertThat(show.gapMs()).isLessThan(25);
         assertThat(show.session.status().hasStandby()).isFalse();
+        assertThat(show.session.status().mustMove()).isTrue();
+    }
+
+    @Test
+    void aPlayerThatWasGivenADeadStandbyIsAskedToConnectAgain() throws Exception {
+        Show show = new Show(6);
+        show.edges.kill(show.standby);
+        show.call("latecomer", 7);
+        show.run(1000);
+        assertThat(show.session.status().mustMove()).isTrue();
+
+        show.call("latecomer", 8);
+        show.run(1000);
+        assertThat(show.session.status().mustMove()).isFalse();
     }
 
     @Test

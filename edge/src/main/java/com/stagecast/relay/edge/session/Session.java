@@ -12,7 +12,7 @@ public interface Session {
      *
      * @param ageNs how old the room's last frame was when it left this server
      * @param hasStandby whether another server would carry on if this one died
-     * @param mustMove whether the client should connect again, because this server is being drained
+     * @param mustMove whether the client should connect again, since this server drains or its standby is gone
      * @param onAir whether the brokers take this session's audio
      */
     record Status(long room, String participant, long ageNs, boolean hasStandby, boolean mustMove, boolean onAir) {

@@ -98,7 +98,10 @@ final class Player implements Session, Connection.Events {
     @Override
     public Status status() {
         boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
-        return Status.ofListener(admission.room(), admission.participant(), cohort.ageNs(), hasStandby, mustMove);
+        // A connection cannot be given another standby, even if its own was dead before it had the keys.
+        boolean lostStandby = cohort.standby != null && !cohort.hasLiveStandby();
+        return Status.ofListener(
+                admission.room(), admission.participant(), cohort.ageNs(), hasStandby, mustMove || lostStandby);
     }
 
     @Override
