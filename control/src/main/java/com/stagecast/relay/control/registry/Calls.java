@@ -5,11 +5,12 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.state.Fences;
+import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ final class Calls {
     static final long WRITE_TIMEOUT_NS = Preflight.MAX_HOLD_NS + 2 * Timing.SECOND;
 
     private final Env env;
-    private final Fences fences;
+    private final RegistryState state;
+    private final Voters voters;
     private final Consumer<Command> leader;
     private final Map<Long, Open> unapplied = new LinkedHashMap<>();
     private final List<AtBarrier> atBarrier = new ArrayList<>();
@@ -51,11 +53,23 @@ final class Calls {
         }
     }
 
-    private record AtBarrier(Open call, Room room) {}
+    private static final class AtBarrier {
+        final Open call;
+        final Room room;
 
-    Calls(Env env, Fences fences, Consumer<Command> leader) {
+        /** A catalog version in which the barrier has passed, or 0 while it has not. */
+        long passedBy;
+
+        AtBarrier(Open call, Room room) {
+            this.call = call;
+            this.room = room;
+        }
+    }
+
+    Calls(Env env, RegistryState state, Voters voters, Consumer<Command> leader) {
         this.env = env;
-        this.fences = fences;
+        this.state = state;
+        this.voters = voters;
         this.leader = leader;
     }
 
@@ -92,14 +106,25 @@ final class Calls {
         }
     }
 
-    void onApplied() {
+    /**
+     * The log or the voters have moved on. A hand-off is answered once its barrier has passed and the cells know that it
+     * has, since their votes then tell the brokers. Before that, losing the registry would leave the new holder unheard.
+     */
+    void onProgress() {
+        if (atBarrier.isEmpty()) {
+            return;
+        }
+        long knownToCells = Math.max(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B));
         atBarrier.removeIf(waiting -> {
-            Floor floor = waiting.room().floor();
-            if (fences.oldestOf(waiting.room().name()) <= floor.grant()) {
+            Floor floor = waiting.room.floor();
+            if (waiting.passedBy == 0 && state.fences().oldestOf(waiting.room.name()) > floor.grant()) {
+                waiting.passedBy = state.catalog().version();
+            }
+            if (waiting.passedBy == 0 || knownToCells < waiting.passedBy) {
                 return false;
             }
-            Room passed = waiting.room().with(new Floor(floor.grant(), floor.speaker(), false));
-            finish(waiting.call(), new Answer.Ok<>(RoomInfo.of(passed)));
+            Room passed = waiting.room.with(new Floor(floor.grant(), floor.speaker(), false));
+            finish(waiting.call, new Answer.Ok<>(RoomInfo.of(passed)));
             return true;
         });
     }
@@ -120,10 +145,10 @@ final class Calls {
                     .removeIf(call ->
                             expires(call, now, Problem.UNAVAILABLE, "no majority of the registry answered in time"));
             atBarrier.removeIf(waiting -> expires(
-                    waiting.call(),
+                    waiting.call,
                     now,
                     Problem.BARRIER_PENDING,
-                    "the floor has changed, but too few cells have confirmed that the last speaker is shut out"));
+                    "the floor has changed, but too few cells have confirmed the hand-off"));
             unapplied.values().stream().filter(call -> now >= call.offerAtNs).forEach(this::offer);
         }
         return checkAtNs;

@@ -64,7 +64,7 @@ public final class Registry implements Machine, Operations {
         brokers = new BrokerWatch(env, mesh);
         preflight = new Preflight(env, mesh.catalog(), brokers, proposer);
         warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
-        calls = new Calls(env, state.fences(), this::offer);
+        calls = new Calls(env, state, voters, this::offer);
         survey = new CellSurvey(env, mesh);
         diagnoses = new Diagnoses(env, mesh, survey);
         reads = new Reads(
@@ -189,6 +189,7 @@ public final class Registry implements Machine, Operations {
             when from.role() == Role.DIRECTORY -> {
                 if (voters.onProgress(from, progress)) {
                     barrier.wake();
+                    calls.onProgress();
                 }
             }
             case FenceMessage.Ack ack
@@ -216,7 +217,7 @@ public final class Registry implements Machine, Operations {
 
         @Override
         public void onApplied() {
-            calls.onApplied();
+            calls.onProgress();
             barrier.wake();
             preflight.wake();
             env.counters().get("rooms").set(catalog().rooms().size());
