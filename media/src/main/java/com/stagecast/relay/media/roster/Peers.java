@@ -59,6 +59,11 @@ public final class Peers {
         return report != null && report.load().serving() && env.nowNs() - report.atNs() < SILENT_AFTER_NS;
     }
 
+    /** Whether a server of this cell has lately said anything of itself. */
+    public boolean hasReported(String node) {
+        return reports.containsKey(node);
+    }
+
     /** A standby for one listener of a room: on another machine if the cell has one, and null if we are alone. */
     public @Nullable Node standby(long room) {
         refresh();

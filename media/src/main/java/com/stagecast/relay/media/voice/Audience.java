@@ -49,5 +49,8 @@ final class Audience {
                 watchers.get(i).onFrame(frame);
             }
         }
+        if (merge.dueNs() != Long.MAX_VALUE) {
+            broadcast.onFramesHeld(nowNs);
+        }
     }
 }

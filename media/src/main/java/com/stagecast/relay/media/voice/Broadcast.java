@@ -29,6 +29,10 @@ final class Broadcast {
 
     private static final long LULL_BEACON_NS = 200 * Timing.MS;
     private static final long FEED_CHECK_NS = 4 * Timing.MS;
+
+    /** A feed that has just failed may be losing most of its datagrams, and would pass for a silent speaker. */
+    private static final long FEED_SUSPECT_NS = 300 * Timing.MS;
+
     private static final long LATE_NS = 120 * Timing.MS;
     private static final int REPEATED_FRAMES = 6;
     private static final int FRAME_HEADER_BYTES = 32;
@@ -42,7 +46,10 @@ final class Broadcast {
     private int nextPhase;
     private long frameNs = USUAL_FRAME_NS;
     private long frameDueNs;
+    private long heldNs;
     private boolean feedAlive;
+    private boolean feedHeard;
+    private long feedSuspectUntilNs;
 
     Broadcast(FanOut fanOut, Bundling bundling, Random random) {
         this.fanOut = fanOut;
@@ -106,8 +113,16 @@ final class Broadcast {
         }
     }
 
+    /** Frames are waiting behind a hole, so this is no silence. */
+    void onFramesHeld(long nowNs) {
+        heldNs = nowNs;
+    }
+
     /** Queues the waves whose promise falls due, and returns when to call again. */
-    long onTick(boolean isFeedAlive, long nowNs) {
+    long onTick(boolean isFeedHeard, long nowNs) {
+        feedSuspectUntilNs = feedHeard && !isFeedHeard ? nowNs + FEED_SUSPECT_NS : feedSuspectUntilNs;
+        feedHeard = isFeedHeard;
+        boolean isFeedAlive = isFeedHeard && (nowNs >= feedSuspectUntilNs || nowNs < frameDueNs + GRACE_NS);
         boolean news = isFeedAlive != feedAlive;
         feedAlive = isFeedAlive;
         backlog.expire(nowNs);
@@ -223,7 +238,7 @@ final class Broadcast {
     }
 
     private boolean isLull(long nowNs) {
-        return nowNs - frameDueNs >= LULL_AFTER_NS;
+        return nowNs - Math.max(frameDueNs, heldNs) >= LULL_AFTER_NS;
     }
 
     private static int ms(long ns) {

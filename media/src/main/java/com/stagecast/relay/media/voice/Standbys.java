@@ -29,10 +29,20 @@ final class Standbys {
         for (int draw = 1; draw < DRAWS && node != null && node.name().equals(avoid); draw++) {
             node = roster.peers().standby(room);
         }
+        node = node == null ? unreported() : node;
         Link link = node == null ? null : linkTo(node.name());
         return node == null || link == null || !isFit(link)
                 ? null
                 : new Reply.Standby(node.name(), node.addressOf(Role.VOICE));
+    }
+
+    /** A server that has just started reaches its peers before they report to it, and may be about to crash again. */
+    private @Nullable Node unreported() {
+        return mesh.links(Role.VOICE).stream()
+                .filter(link -> isFit(link) && !roster.peers().hasReported(link.node()))
+                .findFirst()
+                .map(link -> mesh.catalog().node(link.node()))
+                .orElse(null);
     }
 
     @Nullable

@@ -28,6 +28,12 @@ final class Failover {
 
     private static final long PATIENT_FOR_NS = 2 * Timing.SECOND;
 
+    /** Once the standby has proved as leaky as the server, loss is put down to the listener's side for this long. */
+    private static final long EXCUSE_LEAKS_NS = 10 * Timing.SECOND;
+
+    /** The promise is 500 ms, and a request for cover may have to be repeated. */
+    private static final long LONGEST_GAP_NS = 420 * Timing.MS;
+
     private static final long PING_AFTER_NS = 200 * Timing.MS;
     private static final long PING_ALONE_AFTER_NS = 60 * Timing.MS;
     private static final long PING_AGAIN_AFTER_NS = 500 * Timing.MS;
@@ -45,6 +51,7 @@ final class Failover {
     private long restedNs;
     private long newAddressNs;
     private long patientUntilNs;
+    private long leaksExcusedUntilNs;
     private long soundAgainNs;
     private long failedSinceNs;
     private long levelNs;
@@ -73,6 +80,13 @@ final class Failover {
         return server != null && server.isSound(nowNs) && nowNs < owedByNs(server);
     }
 
+    /** A server that loses much of its audio may still keep its promises, with the datagrams that do get through. */
+    boolean isLeaking(@Nullable Line server, long nowNs) {
+        return server != null
+                && (server.isLeaky(nowNs) || nowNs >= starvedAtNs(server))
+                && nowNs >= leaksExcusedUntilNs;
+    }
+
     /** Asks again at once, of a standby that is new. */
     void coverAfresh() {
         coverAtNs = 0;
@@ -98,6 +112,9 @@ final class Failover {
             return false;
         } else if (server == null || moving) {
             return true;
+        } else if (isLeaking(server, nowNs)
+                && server.missedNs() - Math.max(standby.soundSinceNs(), standby.missedNs()) >= TAKE_OVER_AFTER_NS) {
+            return true;
         }
         long proofNs = standby.isBusy() || gate.isLossy(nowNs) ? TAKE_OVER_AFTER_NS : FAILED_AFTER_NS;
         boolean failed = failedSinceNs != 0 && nowNs - failedSinceNs >= proofNs;
@@ -108,19 +125,28 @@ final class Failover {
 
     /** Starts, renews or ends the cover, and returns when to call again. */
     long onTick(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
+        long dueNs = watch(server, standby, moving, nowNs);
+        return server == null || starvedAtNs(server) <= nowNs ? dueNs : Math.min(dueNs, starvedAtNs(server));
+    }
+
+    private long watch(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
         boolean keepsPromises = server != null && server.isSound(nowNs);
         failedSinceNs = keepsPromises ? 0 : failedSinceNs == 0 ? nowNs : failedSinceNs;
         if (server != null && (standby == null || !standby.newest.isAfter(server.newest))) {
             levelNs = nowNs;
         }
-        if (server != null && standby != null && !moving && isNoBetter(standby, server)) {
+        if (inDoubt && standby != null && (standby.isLeaky(nowNs) || standby.isBusy())) {
+            leaksExcusedUntilNs = nowNs + EXCUSE_LEAKS_NS;
+        }
+        boolean wantsCover = moving || (standby != null && isLeaking(server, nowNs));
+        if (server != null && standby != null && !wantsCover && isNoBetter(standby, server)) {
             rest(standby, nowNs);
             patientUntilNs = nowNs + PATIENT_FOR_NS;
         }
         if (!inDoubt && standby != null && standby.isPlaying(nowNs)) {
             restAgain(standby, nowNs);
         }
-        long patienceNs = server == null || moving || inDoubt ? 0 : patienceNs(server, nowNs);
+        long patienceNs = server == null || wantsCover || inDoubt ? 0 : patienceNs(server, nowNs);
         if (server != null && patienceNs > 0) {
             long waitUntilNs = Math.max(server.promisedByNs(), server.audioNs()) + patienceNs;
             owed = nowNs < patientUntilNs ? Mark.NONE : owed;
@@ -132,7 +158,7 @@ final class Failover {
                 return nowNs < server.promisedByNs() ? Math.min(waitUntilNs, server.promisedByNs()) : waitUntilNs;
             }
         }
-        if (server == null || moving || !isSound(server, nowNs)) {
+        if (server == null || wantsCover || !isSound(server, nowNs)) {
             doubt(server, standby, nowNs);
             return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(server, standby, nowNs);
         }
@@ -168,6 +194,12 @@ final class Failover {
         }
         long wantedNs = nowNs < patientUntilNs ? PATIENCE_NS : gate.isLossy(nowNs) ? server.holdNs() : 0;
         return Math.min(wantedNs, LONGEST_DETOUR_NS - server.holdNs() - server.slackNs() - server.rttNs());
+    }
+
+    /** While frames are known to be missing, the last moment at which the standby can still end the gap in time. */
+    private long starvedAtNs(Line server) {
+        boolean missing = server.missed() > 0 && server.seen.isAfter(gate.mark());
+        return missing ? gate.lastPlayedNs() + LONGEST_GAP_NS - server.rttNs() : Long.MAX_VALUE;
     }
 
     private long owedByNs(Line server) {
@@ -230,6 +262,10 @@ final class Failover {
         if ((gate.isLossy(nowNs) || overdueInSilence) && (server == null || !server.isBusy()) && gate.mayAsk(0)) {
             coversUnanswered = 1;
             return QUICK_COVER_NS;
+        }
+        if (standby.keys() == null && coversUnanswered == 0) {
+            coversUnanswered = 1;
+            return COVER_AGAIN_NS; // it followed the hello so closely that the standby was still opening that
         }
         long backOffNs = COVER_AGAIN_NS << Math.min(coversUnanswered++, 6);
         return Math.min(standby.rttNs() + backOffNs, LONGEST_COVER_AGAIN_NS);

@@ -72,6 +72,10 @@ final class Gate {
         return sequencer.mark();
     }
 
+    long lastPlayedNs() {
+        return lastPlayedNs;
+    }
+
     boolean isLossy(long nowNs) {
         return nowNs < lossyUntilNs;
     }

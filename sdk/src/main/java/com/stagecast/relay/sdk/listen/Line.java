@@ -40,6 +40,16 @@ final class Line {
 
     private static final int MOST_MISSED_AT_ONCE = 20;
 
+    /** Missed frames are forgiven at 8 a second. One long burst is forgiven before the standby could take over. */
+    private static final long FORGIVE_FRAME_NS = 125 * Timing.MS;
+
+    private static final int LONGEST_BURST = 8;
+    private static final long LEAKY_ABOVE_NS = 6 * FORGIVE_FRAME_NS;
+    private static final long FORGIVE_ALL_NS = 2 * Timing.SECOND;
+
+    /** Loss comes in runs of datagrams, and a claim for a seat has to outlast one before the cover runs out. */
+    private static final long CLAIM_AGAIN_NS = 30 * Timing.MS;
+
     final long id;
     final Address address;
     final long dialedNs;
@@ -74,6 +84,8 @@ final class Line {
     private long audioNs;
     private int missed;
     private long missedNs;
+    private long forgivenByNs;
+    private boolean claiming;
     private boolean promising;
     private boolean feedAlive = true;
     private boolean hasSounded;
@@ -187,6 +199,14 @@ final class Line {
     void onMissed(long frames, long nowNs) {
         missed = (int) Math.min(Integer.MAX_VALUE, missed + Math.max(1, Math.min(frames, MOST_MISSED_AT_ONCE)));
         missedNs = nowNs;
+        long debtNs =
+                Math.max(0, forgivenByNs - nowNs) + Math.max(1, Math.min(frames, LONGEST_BURST)) * FORGIVE_FRAME_NS;
+        forgivenByNs = nowNs + Math.min(debtNs, FORGIVE_ALL_NS);
+    }
+
+    /** Whether more of its frames are being lost than asking for them again can make up for. */
+    boolean isLeaky(long nowNs) {
+        return forgivenByNs - nowNs > LEAKY_ABOVE_NS;
     }
 
     int missed() {
@@ -278,6 +298,7 @@ final class Line {
         lastRttNs = nowNs - askedNs;
         if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs && clock.isKnown()) {
             unansweredSinceNs = 0;
+            claiming = false;
             pingAgainNs = PING_AGAIN_NS;
             // Each session renews at its own point in the interval, so a crowd that joined together does not.
             long earliestNs = askedNs + PING_INTERVAL_NS / 6;
@@ -319,6 +340,11 @@ final class Line {
         pingAtNs = 0;
     }
 
+    /** Its next ping asks for the seat, which must be granted while the cover lasts. */
+    void onTakeOver() {
+        claiming = true;
+    }
+
     boolean isPingDue(long nowNs) {
         return keys != null && nowNs >= pingAtNs;
     }
@@ -328,6 +354,7 @@ final class Line {
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
         // On a lossy link that still brings audio, a burst must not outlast the lease.
         long longestNs = missed > 0 && isSound(nowNs) ? LOSSY_PING_AGAIN_NS : LONGEST_PING_AGAIN_NS;
+        longestNs = claiming && isSound(nowNs) && nowNs > unansweredSinceNs ? CLAIM_AGAIN_NS : longestNs;
         pingAtNs = nowNs + (isBusy() ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, longestNs));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }

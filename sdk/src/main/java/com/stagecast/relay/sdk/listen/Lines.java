@@ -61,7 +61,9 @@ final class Lines {
             formerUntilNs = nowNs + OVERLAP_NS;
             failed = server.server();
         }
-        if (standby != line) {
+        if (standby == line) {
+            line.onTakeOver();
+        } else {
             hangUp(standby);
         }
         standby = null;

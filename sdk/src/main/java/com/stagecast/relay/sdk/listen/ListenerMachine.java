@@ -154,7 +154,9 @@ public final class ListenerMachine implements Machine {
         }
         play(nowNs);
         boolean usual = line == server && silentSinceNs == 0 && !failover.isInDoubt() && gate.isWhole();
-        dueNs = usual && line.isSound(nowNs) ? Math.min(dueNs, line.promisedByNs()) : 0;
+        dueNs = usual && line.isSound(nowNs) && !failover.isLeaking(line, nowNs)
+                ? Math.min(dueNs, line.promisedByNs())
+                : 0;
     }
 
     private void play(long sinceNs) {
@@ -307,7 +309,8 @@ public final class ListenerMachine implements Machine {
         if (former != null && former.isSound(nowNs)) {
             return gate.repair(former, null, nowNs);
         }
-        return standby != null && standby.isSound(nowNs) && !failover.isSound(lines.server(), nowNs)
+        boolean failing = !failover.isSound(lines.server(), nowNs) || failover.isLeaking(lines.server(), nowNs);
+        return standby != null && standby.isSound(nowNs) && failing
                 ? gate.repair(standby, lines.server(), nowNs)
                 : gate.repair(lines.server(), standby, nowNs);
     }
