@@ -36,3 +36,19 @@ docs/browsers.md says.
 The first check against API level 26 failed on `RandomGenerator`, which Android has only from version 15 and which was in
 `Env` itself. `Env` now hands out a `Random`. The rest were `Stream.toList` and three overloads. The check caught a new
 `nextLong(bound)` within minutes of being turned on.
+
+## What a WHEP listener costs
+
+The first version sealed packets with the JDK's GCM. At 2,300 listeners on one core the median latency was 8-9 ms, but p99
+was 74-157 ms in three runs. The collector's log showed a cycle of about 25 ms every 0.7 s: the cipher leaves 1,200 bytes
+of garbage for each packet. `GcmSealer` joins the JDK's AES to Bouncy Castle's multiplication and leaves none, for about
+the same CPU (560-730 ns a packet against 400-830, on a busy core). Commit 8114e14 still has the JDK's. Afterwards the
+same load gave p99s of 19, 24 and 346 ms. So the usual run got much better, and a rare long stall remains. I suspect the
+compiler's threads on the one core, and have not shown it.
+
+A wave of 800 handshakes on that core raised the p99 of those seated to 196 ms. `JoinPace` now spaces joins by the spare
+time. On one core that did not cure it (56, 135 and 383 ms, on another machine), perhaps because the handshake's code is also being
+compiled there; on two cores the seated stay under 60 ms. I did not measure two cores without the pace, so its own share
+of that is unknown.
+
+WebSockets were left at 21-33 us a delivery: each is a TLS record and a system call of its own, through Netty.
