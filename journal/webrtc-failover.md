@@ -47,6 +47,7 @@ player's server, concealment over the next 10 s (`KILL_AFTER_MS=45000 ./stagecas
 |---|---|---|
 | about 50 s, three runs | 54, 50, 50 ms | 0, 10, 0 ms |
 | about 5 s, one run | 93 ms | 0 ms |
+| about 5 s, one run on two cores | 31 ms | 26 ms |
 
 The standby starts 50-55 ms after the last heartbeat and first sends what was missed, so a buffer of 50 ms covers nearly
 all of it. I distrusted the first result of 0 ms, since ffmpeg reads a file in bursts and that deepens the buffer. The
