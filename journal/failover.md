@@ -30,5 +30,12 @@ whether it hears. Adding the second way to the first would cut the far gap, and 
   everybody. They now wait 800 ms after an outage, in which the listener calls them off.
 - Asking for help costs CPU and bandwidth: see [overload-at-the-last-hop.md](overload-at-the-last-hop.md).
 
-A server that loses 30% of its own traffic is not left. Its listeners repair what they can, and in one simulated drill
-heard gaps of 160 to 280 ms.
+## Open
+
+Measured at 28320d2 in one simulated drill of 390 listeners and six voice faults:
+
+- A server that loses 30% of its own traffic looks to itself like a saturated network, stops repair, and is not left. Its
+  near listeners lost 4,018 frames in all, with a worst gap of 440 ms; before the limits on repair it was 8 frames and
+  160 ms. Asking the standby instead cut the saturated network's share played from 72% to 65%, so we took that out.
+- On phone links with 5% loss in bursts of 3, one listener had a gap of 822 ms two seconds after a deaf server. We have
+  not found why. The other five faults stayed under 465 ms.

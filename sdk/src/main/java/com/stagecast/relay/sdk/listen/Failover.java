@@ -231,7 +231,7 @@ final class Failover {
         if (server != null && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
             // A ping finds out whether our address has changed or our seat has ended. But a server that is merely
             // late must not get thousands of them, and a standby notices a new address just as well.
-            long waitNs = standby == null ? PING_ALONE_AFTER_NS : PING_AFTER_NS;
+            long waitNs = standby == null || standby.keys() == null ? PING_ALONE_AFTER_NS : PING_AFTER_NS;
             waitNs *= server.isBusy() ? 2 : 1;
             long scatteredNs = server.promisedByNs() + waitNs + Math.floorMod(server.id, waitNs);
             server.pingBy(Math.max(scatteredNs, server.pongedNs() + PING_AGAIN_AFTER_NS));
