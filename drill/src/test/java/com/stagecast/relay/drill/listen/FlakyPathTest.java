@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import org.junit.jupiter.api.Test;
@@ -47,11 +48,22 @@ class FlakyPathTest {
         Phone phone = show.phone(show.token("ann"), ListenerOptions.DEFAULT, 190);
         show.world.runUntil(() -> phone.machine.seating() != null, 3 * Timing.SECOND);
 
+        // The first request for cover follows the hello so closely that the standby has no session for it yet.
+        boolean[] helloed = {false};
+        show.loses = (from, _, datagram) -> {
+            boolean raced = false;
+            if (show.byAddress.containsKey(from)) {
+                raced = helloed[0] && datagram[0] == Datagram.SEALED;
+                helloed[0] = datagram[0] == Datagram.HELLO;
+            }
+            return raced;
+        };
+
         show.kill(show.serverOf(phone));
         show.run(2000);
 
         assertThat(phone.played).isGreaterThan(50);
-        assertThat(phone.gapMs()).isLessThan(350);
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
     }
 
     @Test
