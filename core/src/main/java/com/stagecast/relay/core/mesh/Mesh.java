@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mesh implements Machine {
     private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
+    /** Keeps two live copies of a node from passing a link to and fro, which would leave it up but useless. */
+    private static final long TAKE_BACK_AFTER_NS = 50 * Timing.MS;
+
     private static final long FORGET_AFTER_NS = 8 * Timing.SECOND;
 
     private final Env env;
@@ -168,11 +171,11 @@ public final class Mesh implements Machine {
         link.allowance().spend(env.nowNs());
         Topic topic = message.choice(Topic.values());
         if (link.isDisplaced(session.id())) {
-            if (topic != Topic.PING) {
+            if (topic != Topic.PING || link.silentNs() < TAKE_BACK_AFTER_NS) {
                 env.counters().dropped("unknown_session").increment();
                 return;
             }
-            // A second copy of a node took the link, but the first lives, and need not find that out and dial again.
+            // A second copy of a node took the link and fell silent. The first need not find that out and dial again.
             start(link, session);
         }
         link.heard();

@@ -25,7 +25,7 @@ final class Flood {
     /** With the interval: 10,000 datagrams of noise a second. */
     private static final int BURST = 20;
 
-    /** 25,000 a second on each link. The true role takes a link back only until the next ping among these. */
+    /** 25,000 a second on each link. The true role keeps taking its links back, so about half arrive. */
     private static final int REQUESTS = 50;
 
     private static final Topic[] TOPICS = Topic.values();

@@ -23,6 +23,7 @@ import com.stagecast.relay.sim.World;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,12 +50,23 @@ class FoundByFuzzingTest {
     @ValueSource(ints = {20, 60, 100})
     void bridgesGetTheirLinksBackFromACopyThatTookThemAndDied(int floodMs) {
         listenFromAfar();
+        floodFromBridges(floodMs * MS);
+        assertHearsOn();
+    }
+
+    @Test
+    void twoLiveCopiesOfABridgeDoNotKeepItsLinksUpAndSilent() {
+        listenFromAfar();
+        floodFromBridges(3 * SECOND);
+        assertThat(Math.max(longestGapNs, world.nowNs() - playedNs)).isLessThan(2 * SECOND);
+    }
+
+    private void floodFromBridges(long forNs) {
         Conditions flooding = new Conditions(0, 0, 0, false, false, true, Set.of(), 0, 0);
         List<SimNode> bridges = cluster.nodes(Role.BRIDGE);
         bridges.forEach(bridge -> cluster.fleet().impose(bridge.node(), flooding));
-        world.runFor(floodMs * MS);
+        world.runFor(forNs);
         bridges.forEach(bridge -> cluster.fleet().impose(bridge.node(), Conditions.NONE));
-        assertHearsOn();
     }
 
     private void assertHearsOn() {
