@@ -58,17 +58,45 @@ showed that the bug was still there. Over 100 seeds, about 10,000 failovers:
 A busy server is late but not silent, so the back-off still protects a cell that is short of CPU. A long enough burst can still break the bound; the test in `FoundByFuzzingTest` goes up to 8 datagrams.
 Since seeds do not keep, a finding is kept as a test with the luck taken out.
 
-## Still open
+## Ten thousand schedules
 
-The generator then learnt to add cells, make cells rejoin and flood, and open and end small rooms (9da2332). At d5e9d0c, 700 harsh schedules (seeds from 20001; 5,603 faults, 3,210 hand-offs) had no violation.
-Of 1,400 usual ones (6,136 faults, 8,611 hand-offs), none broke a count either, but seven broke `gap_ms`. They replay at that commit. The causes below are read from traces of the clients' datagrams, and no fix has confirmed them.
+The generator then learnt to add cells, make cells rejoin and flood, and open and end small rooms (9da2332). At d5e9d0c, 700 harsh schedules had no violation, and 7 of 1,400 usual ones broke `gap_ms`.
+At 9abe46d, 30 of 10,028 usual ones broke a time limit, and none broke a count. The seeds below are of that commit, and those over 20,000 of d5e9d0c. Seed 5218 failed in two ways.
 
-| Seeds | Gap | What happened |
+### The relay was wrong
+
+| Seeds | Cause | Fix |
 |---|---|---|
-| 20471, 20762, 21348 | 562 to 841 ms | A flooding cell's own listeners, in a gap that starts within 0.1 s of the flood's end. The flood takes over the bridges' links, and they need time to dial again. The judge puts a failed cell under `rejoin_s` only until its fault is undone |
-| 21193, 21234 | 518 and 540 ms | A listener of a voice server that loses 85% or 46% of its datagrams. Cause not found |
-| 20732 | 560 ms | A server crash-loops in a cell of two, and a listener seems to have rejoined that same server with no standby |
-| 20796 | 595 ms | The whole registry is cut off during a hand-off, and nobody hears the successor until the cut ends. The grant was probably acknowledged before any broker had it |
+| 464, 1754, 2604 and 10 more | A flood runs with its bridge's credentials, so its handshake displaced the bridge's session at the broker. When the flood stopped, the bridge still needed 700 ms of silence and a new handshake | The broker keeps the displaced session, and a ping on it takes the link back (0389f97) |
+| 3958, 7137, 21193, 21234 | A voice server that lost 45 to 85% kept its promises with the datagrams that got through. Its lossy feed passed for a silence, so nobody asked for cover | Cover at the last moment, and a server that distrusts a silence after its feed has failed or while it holds frames (b5ea874) |
+| 1561 | A burst of 8 lost datagrams outlasted the cover, while the claim for the seat backed off | see `FlakyPathTest` |
+| 8157 | A first request for cover, right behind its hello, got no answer | see `FlakyPathTest` |
+| 20732 | A restarted server named no standby until its peers had reported | see `FlakyPathTest` |
+| 20796 | A hand-off was acknowledged while only the registry knew that its barrier had passed | The acknowledgement waits for the cells (9b32b44) |
+
+We put only the first fix into the failing build, under the old judge, and all 13 gaps went under the limit. Its directed test has a gap of 880 ms without it. We had also suspected the flood's debt
+in the broker's allowance, which needed no change.
+
+Our first version gave the link back on any ping (bb46060). It passed 3,100 random schedules and broke `scenarios/bad-cell.toml`, whose flood lasts 10 s where a random one lasts 3 at most: `rejoin_s` went from 3.16 to 9.84.
+The link went to and fro, so the bridge heard pings and no frames. Now a link goes back only after 50 ms of quiet, and the figure is 3.16 again.
+From the code, the listeners stayed because a bridge takes any datagram from its broker as a sign that the last pulse still holds. That weakness is still there; we know of no fault that reaches it now.
+
+For the server that half works, counting missed frames alone left 17 of 2,352 simulated listeners over 500 ms. With the fix in the table it was 0 of 7,840, and the worst gap 490 ms, so there is little to spare.
+
+### The judge was wrong
+
+Each of these changes (f7c9961) had a second reader and has a test. We put them alone into the failing build, where the runs stay the same: these 14 seeds passed, and two of the relay's own still failed.
+
+| Seeds | What it did | What it does |
+|---|---|---|
+| 221, 2372, 2901, 4915, 5583, 6489, 6678 | A listener who never heard was charged to its last cell, from the time of its first seat. One that sat down in a failing cell during a pause, and moved, counted against the healthy cell | The silence belongs to the cell in which it began, like any other |
+| 2519, 9286 | A crash loop killed a whole cell just before the fault ended, 3 ms before in 2519. A frame in flight was played after that end, so the gap counted as a healthy cell's | A cell counts as failed for a listener until it has played a frame captured after the fault |
+| 3684, 4284, 5218, 8286, 9462 | The drill's own flood noise, sent at a server that had been replaced long before, counted as audio to the dead | Only what the role sends counts, in a flood too |
+
+The second is a loosening: gaps that begin up to one delivery delay after a cell's fault has ended move from the limit of 500 ms to that of 5 s. Those frames were lost with the cell, and a lost cell is promised 5 s.
+It would probably have excused the flood's gaps as well, which is why we tested that fix without it. For the first, our guess had been that a room's end was counted as speech. It was not.
+
+At 0389f97, 500 fresh usual schedules and 150 harsh ones (seeds from 40001) had no violation.
 
 ## What it cannot find
 
