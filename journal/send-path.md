@@ -1,6 +1,6 @@
 # The send path
 
-A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); most of their targets are missed. This is why.
+A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); most of the targets against peers are missed. This is why.
 
 ## The profile and the floor
 
@@ -45,7 +45,7 @@ A wrong checksum fails silently, so the test's judge is a second network namespa
 Fan-out logic stays on one thread, and only the kernel's work is spread. The voice thread copies each datagram into the ring of one sender, chosen by address, so order holds for each listener.
 When a ring is full the voice thread waits rather than drops: a drop there would hit heartbeats and handshakes too, and waiting is what it would do if it sent by itself.
 One or two datagrams for an idle sender are sent directly, so a quiet server wakes nobody. Four cores held 9,500 listeners at 7.2 µs a delivery. One held 2,700 at 7.3 and, a minute later, 3,000 at 6.3,
-so the machine varies by more than the hand-over costs, and the target of 3.5 times is not shown. Earlier runs, on cores that other work was using, did not hold or timed out.
+so the machine varies by more than the hand-over costs, and 10,500 did not hold there. On an idle machine it did, five times in six, while one core held 3,000 twice in five. Earlier runs, on cores that other work was using, did not hold or timed out.
 
 ## The collector
 
