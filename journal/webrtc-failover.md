@@ -68,3 +68,4 @@ The browser test of a second standby failed now and then. Logging the client's s
 reconnected within a second of the kill, and then never had a standby. A dead server counts as live for 700 ms, so it could
 be chosen as the new standby. The client reconnected only when `standby` went from true to false, and here it was never
 true. Now the server, which knows whom it chose, asks the client to move whenever that standby is gone.
+Repeated in Chromium, the test failed 3 of 14 times before the change and 0 of 12 after.
