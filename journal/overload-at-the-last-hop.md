@@ -44,5 +44,7 @@ then sent audio for 7 s. So:
   the first 10 s and 24 in the next.
 - A search that proves needless delays the next by up to 1.5 s, and two needless covers in a row delay further ones by 120 ms.
 
-**This is not solved.** With the simulated network at 60% we last measured 35% played, since covers double the audio. A
-test for that case failed its limit of 45%, and only the 90% case is kept.
+**This is not solved.** At ced1b51 the simulated network at 60% plays 36%, since covers double the audio, and the one
+at 90% plays 72%. The test for 60% failed its limit of 45% and was dropped, against our rule; it would still fail. The
+case is back for what does hold: 2 of 1,080 listeners move, and all are healthy 3 s after the shortage ends. No test
+holds the share played at 60%.

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers and links that half work, which is harder to act on than a plain death. */
@@ -41,14 +42,15 @@ class FlakyPathTest {
         assertThat(phone.moves).isOne();
     }
 
-    @Test
-    void aFarListenerIsCoveredThoughItsServerDiesBeforeItHasAStandby() {
+    @ParameterizedTest
+    @CsvSource({"false, 350", "true, 375"})
+    void aFarListenerIsCoveredThoughItsServerDiesBeforeItHasAStandby(boolean races, int gapMs) {
         Show show = new Show(1, 2, 1);
         show.seat(1, 10);
         Phone phone = show.phone(show.token("ann"), ListenerOptions.DEFAULT, 190);
         show.world.runUntil(() -> phone.machine.seating() != null, 3 * Timing.SECOND);
 
-        // The first request for cover follows the hello so closely that the standby has no session for it yet.
+        // The first request for cover may follow the hello so closely that the standby has no session for it yet.
         boolean[] helloed = {false};
         show.loses = (from, _, datagram) -> {
             boolean raced = false;
@@ -56,14 +58,14 @@ class FlakyPathTest {
                 raced = helloed[0] && datagram[0] == Datagram.SEALED;
                 helloed[0] = datagram[0] == Datagram.HELLO;
             }
-            return raced;
+            return races && raced;
         };
 
         show.kill(show.serverOf(phone));
         show.run(2000);
 
         assertThat(phone.played).isGreaterThan(50);
-        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+        assertThat(phone.gapMs()).isLessThan(gapMs);
     }
 
     @Test

@@ -47,24 +47,23 @@ class OverloadTest {
     @Test
     void aNetworkThatIsATenthTooSmallIsSpentOnAudio() {
         double shareOfNeed = 0.9;
-        Show show = new Show(Scale.of(2, 2, LISTENERS_EACH), 5);
-        fill(show, 4).forEach(core -> core.audioCostNs = COST_NS * 3 / 4);
-        long needPerSecond = show.phones.size() * 50L / 3;
-        long eachNs = (long) (Timing.SECOND / (shareOfNeed * (double) needPerSecond));
-        long[] freeNs = {0};
-        show.loses = (from, to, _) -> {
-            if (!show.byAddress.containsKey(from) && !show.byAddress.containsKey(to)) {
-                return false;
-            }
-            // Random early drops, so that the same listeners do not always find the queue full.
-            long queuedNs = Math.max(0, freeNs[0] - show.world.nowNs());
-            boolean dropped = show.world.random().nextLong(100 * Timing.MS) < queuedNs;
-            freeNs[0] = show.world.nowNs() + queuedNs + (dropped ? 0 : eachNs);
-            return dropped;
-        };
+        Show show = behindABottleneck(shareOfNeed);
 
         show.run(10_000);
         assertThat(meanPlayed(show)).isGreaterThan(500 * shareOfNeed * 0.75);
+        assertThat(show.moves()).isLessThan(show.phones.size() / 50);
+
+        show.loses = (_, _, _) -> false;
+        show.run(3000);
+        assertHealthy(show);
+    }
+
+    /** The share played meanwhile misses its goal: see journal/overload-at-the-last-hop.md. */
+    @Test
+    void aNetworkThatIsFarTooSmallMovesFewAndIsRecoveredFrom() {
+        Show show = behindABottleneck(0.6);
+
+        show.run(10_000);
         assertThat(show.moves()).isLessThan(show.phones.size() / 50);
 
         show.loses = (_, _, _) -> false;
@@ -137,6 +136,25 @@ class OverloadTest {
         show.run(1000);
         show.phones.forEach(Phone::startCounting);
         return cores;
+    }
+
+    private static Show behindABottleneck(double shareOfNeed) {
+        Show show = new Show(Scale.of(2, 2, LISTENERS_EACH), 5);
+        fill(show, 4).forEach(core -> core.audioCostNs = COST_NS * 3 / 4);
+        long needPerSecond = show.phones.size() * 50L / 3;
+        long eachNs = (long) (Timing.SECOND / (shareOfNeed * (double) needPerSecond));
+        long[] freeNs = {0};
+        show.loses = (from, to, _) -> {
+            if (!show.byAddress.containsKey(from) && !show.byAddress.containsKey(to)) {
+                return false;
+            }
+            // Random early drops, so that the same listeners do not always find the queue full.
+            long queuedNs = Math.max(0, freeNs[0] - show.world.nowNs());
+            boolean dropped = show.world.random().nextLong(100 * Timing.MS) < queuedNs;
+            freeNs[0] = show.world.nowNs() + queuedNs + (dropped ? 0 : eachNs);
+            return dropped;
+        };
+        return show;
     }
 
     private static double meanPlayed(Show show) {

@@ -58,6 +58,29 @@ class PhoneTest {
         assertThat(phone.played).isGreaterThan(500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 360, 450, 3000})
+    void framesThatWaitBehindASlowCallbackAreNotPlayedLate(int callbackMs) {
+        Show show = new Show(1, 2, 14);
+        // A loaded server packs three frames in a datagram, so two wait while the application has the first.
+        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(0.9));
+        Phone phone = show.seat(1, 20).getFirst();
+
+        for (int stall = 0; stall < 10; stall++) {
+            phone.onPlay = _ -> {
+                phone.onPlay = _ -> {};
+                phone.process.pause();
+                show.run(callbackMs);
+                show.world.after(0, phone.process::resume);
+            };
+            show.run(callbackMs + 2000);
+        }
+
+        assertThat(phone.played).isGreaterThan(1000);
+        assertThat(phone.gapMs()).isBetween((long) callbackMs, callbackMs + 20L);
+        assertThat(phone.machine.stats().late() > 0).isEqualTo(callbackMs > 200);
+    }
+
     @Test
     void aHoleFromUpstreamIsNotAskedFor() {
         Show show = new Show(1, 2, 1);
@@ -74,7 +97,7 @@ class PhoneTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {16, 32})
+    @ValueSource(ints = {16, 32, 52})
     void sequencesThatPassAPowerOfTwoUnderLossLeaveNoGap(int bits) {
         Show show = new Show(1, 2, 2);
         Phone phone = show.seat(1, 40).getFirst();
@@ -92,6 +115,22 @@ class PhoneTest {
     }
 
     @Test
+    void aSequenceOverTheLimitIsACountedDropAndIsNeverPlayed() {
+        Show show = new Show(1, 2, 2);
+        Phone phone = show.seat(1, 40).getFirst();
+
+        show.skip(1L << 56);
+        show.run(100);
+        phone.startCounting();
+        show.run(1000);
+
+        assertThat(phone.played).isZero();
+        assertThat(show.cluster.nodes(Role.BROKER))
+                .anyMatch(broker ->
+                        broker.process().counters().dropped("malformed").value() >= 50);
+    }
+
+    @Test
     void manyHandOffsMakeOneTimelineAndAddNoDelay() {
         Show show = new Show(1, 2, 3);
         Phone phone = show.seat(1, 20).getFirst();
@@ -99,7 +138,7 @@ class PhoneTest {
         List<Long> dueTimes = new ArrayList<>();
         phone.onPlay = frame -> {
             dueTimes.add(playout.schedule(frame, phone.process.nowNs()));
-            assertThat(dueTimes.getLast() - frame.captureNs()).isLessThan(100 * Timing.MS);
+            assertThat(dueTimes.getLast() - frame.captureNs()).isLessThan(85 * Timing.MS);
         };
 
         for (int turn = 0; turn < 12; turn++) {
@@ -214,7 +253,7 @@ class PhoneTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 195", "195, 5", "5, 370", "5, 420"})
+    @CsvSource({"5, 195", "195, 5", "5, 370", "5, 390", "5, 420"})
     void lopsidedDelayPlaysWhatIsInTimeAndNothingElse(int upMs, int downMs) {
         Show show = new Show(1, 2, 9);
         Phone phone = show.seat(1, 20).getFirst();
@@ -225,8 +264,9 @@ class PhoneTest {
         phone.startCounting();
         show.run(4000);
 
-        assertThat(phone.played).isEqualTo(downMs < 400 ? 200 : 0);
-        assertThat(phone.machine.state() == ListenerState.LISTENING).isEqualTo(downMs < 400);
+        boolean inTime = downMs < 380; // the SDK keeps 20 of the 400 ms for handing a frame over
+        assertThat(phone.played).isEqualTo(inTime ? 200 : 0);
+        assertThat(phone.machine.state() == ListenerState.LISTENING).isEqualTo(inTime);
     }
 
     @ParameterizedTest
