@@ -42,7 +42,7 @@ A second person checked each change at ced1b51, in the simulation.
 - **A far listener's server dies before it has a standby, 350 to 500 ms.** The limit rose when a lost request was added.
   Both cases now run: 335 ms against 350 without the loss, and 360 ms against 375 with it.
 - **A 56-bit count** was left out on the belief that it is rejected. The brokers do drop it: see below. Tests now cover
-  that drop, and a count that passes 2^52.
+  the SDK's refusal, and a count that passes 2^52.
 
 ## Open
 
@@ -62,6 +62,6 @@ And outside those drills:
 - With 150 near listeners who stay 1 to 8 s and change address every 3 s, 99.97% is delivered, but the worst listener
   still plays only 54%: it missed 25 of the 54 frames of its stay. The worst gap is 544 ms, over the goal of 500.
   We have not found why.
-- A speaker whose sequence is over 2^53 is told nothing. With a first count near 2^56, its application heard that it had
+- A speaker whose sequence is over 2^53 was told nothing. With a first count near 2^56, its application heard that it had
   the floor and both lanes, `send` returned all 250 frames as sent, and none was played. The only trace is the brokers'
-  count of `malformed` drops. The SDK should refuse such a count.
+  count of `malformed` drops. The SDK now refuses such a count by name.

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.fault.Conditions;
@@ -115,19 +116,13 @@ class PhoneTest {
     }
 
     @Test
-    void aSequenceOverTheLimitIsACountedDropAndIsNeverPlayed() {
+    void aSequenceOverTheLimitIsRefusedByName() {
         Show show = new Show(1, 2, 2);
-        Phone phone = show.seat(1, 40).getFirst();
+        show.seat(1, 40);
 
         show.skip(1L << 56);
-        show.run(100);
-        phone.startCounting();
-        show.run(1000);
 
-        assertThat(phone.played).isZero();
-        assertThat(show.cluster.nodes(Role.BROKER))
-                .anyMatch(broker ->
-                        broker.process().counters().dropped("malformed").value() >= 50);
+        assertThatThrownBy(() -> show.run(100)).hasMessageContaining("over 2^53");
     }
 
     @Test

@@ -22,9 +22,6 @@ final class Microphone {
      */
     private static final long BASE_PER_MS = 1024;
 
-    /** Keeps sequences exact in languages whose numbers are doubles. */
-    static final long MAX_SEQUENCE = 1L << 53;
-
     final long room;
     final String speaker;
     final List<Connection> connections = new ArrayList<>();

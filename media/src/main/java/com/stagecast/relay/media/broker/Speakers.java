@@ -162,8 +162,8 @@ final class Speakers implements Guests {
     }
 
     private void claim(Connection connection, long base) {
-        boolean live = connection.microphone.claim(
-                connection, Math.min(base, Microphone.MAX_SEQUENCE), env.nowNs(), env.wallMs());
+        boolean live =
+                connection.microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), env.nowNs(), env.wallMs());
         if (live || connection.hello.yields()) {
             inform(connection);
         } else {
@@ -179,7 +179,7 @@ final class Speakers implements Guests {
         }
         while (in.remaining() > 0) {
             Frame frame = Frame.read(in, connection.clock, now);
-            if (frame.sequence() > Microphone.MAX_SEQUENCE) {
+            if (frame.sequence() > Frame.MAX_SEQUENCE) {
                 throw new MalformedException("a sequence is over 2^53");
             }
             if (microphone.isNew(frame)

@@ -30,6 +30,9 @@ public record Frame(
     /** The longest that Opus allows. */
     public static final int MAX_DURATION_US = 120_000;
 
+    /** Keeps sequences exact in languages whose numbers are doubles. */
+    public static final long MAX_SEQUENCE = 1L << 53;
+
     private static final int LANE_B = 1;
     private static final int STARTS_TAKE = 2;
 

@@ -103,6 +103,9 @@ public final class SpeakerMachine implements Machine {
     /** Sends a frame that already has a count and a place on a timeline, as an RTP packet does. */
     public @Nullable Frame send(long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
         Frame.checkFits(payload, durationUs);
+        if (count > Frame.MAX_SEQUENCE - base) {
+            throw new IllegalArgumentException("a count of " + count + " takes the sequence over 2^53");
+        }
         offeredNs = env.nowNs();
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
