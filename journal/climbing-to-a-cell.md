@@ -16,7 +16,7 @@ The simulation passed long before any real run did. Work takes no time there, an
 ## Many machines
 
 The rented machines' network is a tunnel with one thread. We sized from its figure between two machines, about 250,000
-datagrams a second. That was the wrong guess of the day: with 40 peers, a listeners' host saturated at about 4,900
+datagrams a second. That was wrong: with 40 peers, a listeners' host saturated at about 4,900
 listeners, or 82,000 datagrams a second.
 
 The relay bundles by its own CPU load, and cannot see that limit. With one frame a datagram, 12,000 listeners on two hosts
@@ -40,6 +40,10 @@ Backing off in all of those (8f1d418) cut `LOCATE`s to 1.6 million and moves to 
 too, so the two runs are not a clean comparison. It was not enough. In a rejoin about 172,000 are back in 6 s, and then the
 count sags to 162,000 and stays there. Some hosts also run out of CPU for their simulated handshakes, and that lag starts
 the requests for cover, so we cannot yet say how much of this a real audience would see.
+
+With local listeners the comparison is clean, and the back-off made no difference: before it and after, the first rejoin stalled at about 150,000. The
+tunnels, at 96 to 99% of their thread before the change, then carry little but the standbys' covers and the doors' traffic.
+One clue is left: in both runs the second rejoin, in which the directory's leader is killed, was the only one to finish.
 
 Not tried: a budget for covers and repairs at each server, as a share of its ordinary sending; and stopping the audio to a
 seat that has been replaced sooner than the directory says so, since until then a rejoining cell carries up to twice its load.
