@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.time.PeerClock;
@@ -16,12 +17,18 @@ public final class Link {
     static final long PING_INTERVAL_NS = 200 * Timing.MS;
     static final long DOWN_AFTER_NS = 3 * PING_INTERVAL_NS + 100 * Timing.MS;
 
+    /**
+     * What a link from a cell may bring to a broker or the registry. A bridge with 10,000 rooms sends under 100 messages
+     * a second, and a room server in a stampede about 3,000.
+     */
+    private static final long MESSAGE_COST_NS = Timing.SECOND / 5000;
+
     private final Env env;
     private final String node;
     private final Role role;
     private final String cell;
     private final boolean dialed;
-    private final Allowance allowance = new Allowance();
+    private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Session session;
     private @Nullable Session displaced;
     private PeerClock clock = new PeerClock();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.door;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
@@ -42,10 +43,10 @@ public final class Door {
     private final Arrivals fromOutside = new Arrivals();
     private final Arrivals toThisCell = new Arrivals();
     private final Writer out = new Writer();
+    private final Allowance allowance = new Allowance(COST_NS, BURST_NS);
     private final Counter answered;
     private final Counter unanswered;
     private @Nullable CellMap map;
-    private long spentUntilNs;
 
     public Door(NodeContext context, Mesh mesh, Peers peers) {
         env = context.env();
@@ -60,12 +61,10 @@ public final class Door {
 
     /** Answers a {@code LOCATE} whose type and nonce have been read. */
     public void onLocate(Address from, long nonce, Reader in) {
-        long now = env.nowNs();
-        if (spentUntilNs > now + BURST_NS) {
+        if (!allowance.trySpend(env.nowNs())) {
             unanswered.increment();
             return;
         }
-        spentUntilNs = Math.max(spentUntilNs, now) + COST_NS;
         route(Locate.read(in)).write(out, nonce);
         env.send(from, out.array(), out.length());
         answered.increment();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
@@ -38,10 +39,10 @@ final class RemoteSeat extends Seat {
 
     private final RemoteListeners server;
     private final long helloNs;
+    private final Allowance allowance = new Allowance(COST_NS, BURST_NS);
     private Reply.@Nullable Welcome welcome; // kept until the listener shows that it has arrived
     private long leaseEndNs;
     private long coverEndNs;
-    private long spentUntilNs;
     private int missed;
     private long missedAtNs;
     private boolean wantsRepeats;
@@ -80,11 +81,10 @@ final class RemoteSeat extends Seat {
 
     /** Counts a datagram against the listener's allowance, and says whether it was within it. */
     boolean spend(long nowNs) {
-        if (spentUntilNs > nowNs + BURST_NS) {
+        if (!allowance.trySpend(nowNs)) {
             server.env.counters().dropped("over_allowance").increment();
             return false;
         }
-        spentUntilNs = Math.max(spentUntilNs, nowNs) + COST_NS;
         return true;
     }
 
@@ -189,7 +189,7 @@ final class RemoteSeat extends Seat {
             server.env.counters().dropped("resend_while_busy").increment();
         } else {
             server.env.counters().get("resends_total").increment();
-            spentUntilNs += COST_NS * audience.broadcast.catchUp(this, resend.after(), resend.upTo(), nowNs);
+            allowance.surcharge(audience.broadcast.catchUp(this, resend.after(), resend.upTo(), nowNs));
         }
     }
 
@@ -209,7 +209,7 @@ final class RemoteSeat extends Seat {
     }
 
     private void catchUp(Mark after, long nowNs) {
-        spentUntilNs += COST_NS * audience.broadcast.catchUp(this, after, Mark.LAST, nowNs);
+        allowance.surcharge(audience.broadcast.catchUp(this, after, Mark.LAST, nowNs));
     }
 
     private void place(long nowNs) {
