@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
@@ -19,7 +20,7 @@ final class Connection {
     final PeerClock clock = new PeerClock();
     long heardNs;
     boolean idle;
-    private long spentUntilNs;
+    private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
 
     Connection(Session session, Claims claims, SpeakMessage.Hello hello, byte[] pass, Microphone microphone) {
         this.session = session;
@@ -32,10 +33,6 @@ final class Connection {
 
     /** Charges one message or admitted frame, and says whether the speaker is within 1,000 of them a second. */
     boolean spend(long nowNs) {
-        if (spentUntilNs > nowNs + Timing.SECOND) {
-            return false;
-        }
-        spentUntilNs = Math.max(spentUntilNs, nowNs) + MESSAGE_COST_NS;
-        return true;
+        return allowance.trySpend(nowNs);
     }
 }
