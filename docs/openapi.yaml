@@ -500,6 +500,11 @@ components:
         next: { type: integer }
         missed: { $ref: "#/components/schemas/Missed" }
 
+    Canary:
+      description: What a cell's canary listener finds. It is `none` on each server but the one that runs it.
+      type: string
+      enum: [none, idle, quiet, hearing, deaf]
+
     Cluster:
       type: object
       properties:
@@ -514,6 +519,7 @@ components:
             properties:
               name: { type: string }
               health: { $ref: "#/components/schemas/Health" }
+              canary: { $ref: "#/components/schemas/Canary" }
               weight: { type: integer }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
               listeners: { type: integer }
@@ -554,4 +560,5 @@ components:
                   load_percent: { type: integer }
                   frame_age_ms: { type: integer, description: How old the last frame was when it got there. }
                   dropped: { type: integer, description: "Datagrams and frames since it started, but for the slower lane's copies." }
+                  canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }

@@ -11,6 +11,7 @@ export interface Drainable {
 
 export interface Cell extends Drainable {
   weight: number;
+  canary?: "none" | "idle" | "quiet" | "hearing" | "deaf";
 }
 
 export interface Node extends Drainable {

@@ -45,6 +45,11 @@ function ofVoiceServer(show: (vitals: Node["vitals"]) => string | number | HTMLE
 const CELLS: Column<Cell>[] = [
   ["Cell", (cell) => cell.name],
   ["Health", health],
+  [
+    "Canary",
+    ({ canary = "none" }) =>
+      canary === "hearing" || canary === "deaf" ? verdict(canary === "hearing", canary) : canary,
+  ],
   ["Listeners", seated],
   ["Weight", (cell) => cell.weight],
   ["", (cell) => drainState("cells", cell)],

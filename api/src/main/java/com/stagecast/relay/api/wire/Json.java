@@ -20,11 +20,13 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 
 /** The API's JSON: the registry's records in snake case, with no nulls and no guessing at types. */
 public final class Json {
@@ -44,9 +46,13 @@ public final class Json {
                             .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                             .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
             .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+            // An older registry says nothing of canaries.
+            .withConfigOverride(
+                    CanaryState.class, type -> type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET)))
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
-                    .addDeserializer(Address.class, new AddressReader()))
+                    .addDeserializer(Address.class, new AddressReader())
+                    .addDeserializer(CanaryState.class, new CanaryReader()))
             .build();
 
     private Json() {}
@@ -63,6 +69,22 @@ public final class Json {
         @Override
         public void serialize(Address address, JsonGenerator out, SerializerProvider provider) throws IOException {
             out.writeString(address.toString());
+        }
+    }
+
+    private static final class CanaryReader extends JsonDeserializer<CanaryState> {
+        @Override
+        public CanaryState deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            String text = context.readValue(in, String.class);
+            return Arrays.stream(CanaryState.values())
+                    .filter(state -> state.name().equalsIgnoreCase(text))
+                    .findFirst()
+                    .orElse(CanaryState.NONE);
+        }
+
+        @Override
+        public CanaryState getNullValue(DeserializationContext context) {
+            return CanaryState.NONE;
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.ops;
 
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -28,7 +29,14 @@ public record ClusterInfo(
 
     /** {@code drainByMs} is a Unix time, or 0. A drain is done when {@code listeners} is 0 and the cell is up. */
     public record CellInfo(
-            String name, Health health, int weight, long drainByMs, long listeners, long seats, List<String> voters) {}
+            String name,
+            Health health,
+            CanaryState canary,
+            int weight,
+            long drainByMs,
+            long listeners,
+            long seats,
+            List<String> voters) {}
 
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}

@@ -7,10 +7,12 @@ import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -64,6 +66,10 @@ final class ClusterView {
         return new ClusterInfo.CellInfo(
                 cell.name(),
                 health(replies.byCell().containsKey(cell.name())),
+                servers.stream()
+                        .map(server -> server.vitals().canary())
+                        .max(Comparator.naturalOrder())
+                        .orElse(CanaryState.NONE),
                 cell.weight(),
                 cell.drainByMs(),
                 servers.stream().mapToLong(ClusterInfo.NodeInfo::listeners).sum(),

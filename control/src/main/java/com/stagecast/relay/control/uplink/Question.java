@@ -1,10 +1,12 @@
 package com.stagecast.relay.control.uplink;
 
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -40,11 +42,16 @@ public sealed interface Question<R> {
         @Override
         public void writeReply(Writer out, List<CellRecords.Server> reply) {
             out.list(reply, (w, each) -> each.vitals().write(w.text(each.name()).varint(each.listeners())));
+            reply.forEach(each -> out.choice(each.vitals().canary()));
         }
 
         @Override
         public List<CellRecords.Server> readReply(Reader in) {
-            return in.list(r -> new CellRecords.Server(r.text(), r.count(), Vitals.read(r)));
+            List<CellRecords.Server> servers =
+                    new ArrayList<>(in.list(r -> new CellRecords.Server(r.text(), r.count(), Vitals.read(r))));
+            servers.replaceAll(each -> new CellRecords.Server(
+                    each.name(), each.listeners(), each.vitals().with(CanaryState.read(in))));
+            return servers;
         }
     }
 

@@ -51,7 +51,7 @@ public sealed interface DirectoryMessage {
     default Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat(Vitals vitals) -> vitals.write(out.u8(1));
+            case Heartbeat(Vitals vitals) -> vitals.write(out.u8(1)).choice(vitals.canary());
             case Leading(long tenure) -> out.u8(2).varint(tenure);
             case Open(long nonce) -> out.u8(3).u64(nonce);
             case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
@@ -66,7 +66,7 @@ public sealed interface DirectoryMessage {
 
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Heartbeat(Vitals.read(in));
+            case 1 -> new Heartbeat(Vitals.read(in).with(CanaryState.read(in)));
             case 2 -> new Leading(in.varint());
             case 3 -> new Open(in.u64());
             case 4 -> new Opened(in.u64(), in.varint());

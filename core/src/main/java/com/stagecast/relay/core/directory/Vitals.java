@@ -3,6 +3,7 @@ package com.stagecast.relay.core.directory;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Map;
 
 /**
  * How a voice server is doing, for operators.
@@ -11,27 +12,33 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param frameAgeMs how old the last frame was when it got there
  * @param dropped datagrams and frames since it started, but for the slower lane's copies
  */
-public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped) {
-    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0);
+public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped, CanaryState canary) {
+    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, CanaryState.NONE);
 
     /** The gauge that a voice server keeps for this. */
     public static final String FRAME_AGE_GAUGE = "frame_age_ms";
 
     public static Vitals of(Env env, boolean fed) {
-        long dropped = env.counters().snapshot().entrySet().stream()
+        Map<String, Long> counters = env.counters().snapshot();
+        long dropped = counters.entrySet().stream()
                 .filter(counter -> counter.getKey().startsWith("dropped_total:"))
                 .filter(counter -> !counter.getKey().endsWith(":second_copy"))
                 .mapToLong(counter -> counter.getValue())
                 .sum();
         int ageMs = Math.clamp(env.counters().get(FRAME_AGE_GAUGE).value(), 0, Integer.MAX_VALUE);
-        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped);
+        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped, CanaryState.shownIn(counters));
     }
 
+    public Vitals with(CanaryState state) {
+        return new Vitals(fed, loadPercent, frameAgeMs, dropped, state);
+    }
+
+    /** Leaves out the canary, which goes at the end of the message so that older nodes can ignore it. */
     public Writer write(Writer out) {
         return out.bool(fed).varint(loadPercent).varint(frameAgeMs).varint(dropped);
     }
 
     public static Vitals read(Reader in) {
-        return new Vitals(in.bool(), in.count(), in.count(), in.varint());
+        return new Vitals(in.bool(), in.count(), in.count(), in.varint(), CanaryState.NONE);
     }
 }

@@ -12,23 +12,28 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  * @param serving whether it has a catalog and a feed
  * @param committing whether it reaches its directory
  * @param crowds its listeners in each room that has many
+ * @param seatsCanaries whether it tells a canary from a listener, which older builds do not
  */
-record Load(boolean serving, boolean committing, int seatsTaken, Long2IntMap crowds) {
+record Load(boolean serving, boolean committing, int seatsTaken, Long2IntMap crowds, boolean seatsCanaries) {
     /** As many as fit a datagram, with 8 bytes for a room and 3 for its count. */
     static final int MAX_CROWDS = 100;
 
     Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).varint(seatsTaken);
         return out.list(
-                crowds.long2IntEntrySet(),
-                (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()));
+                        crowds.long2IntEntrySet(),
+                        (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()))
+                .bool(seatsCanaries);
     }
 
     static Load read(Reader in) {
-        Load load = new Load(in.bool(), in.bool(), in.count(), new Long2IntLinkedOpenHashMap());
+        boolean serving = in.bool();
+        boolean committing = in.bool();
+        int seatsTaken = in.count();
+        Long2IntMap crowds = new Long2IntLinkedOpenHashMap();
         for (int left = in.count(); left > 0; left--) {
-            load.crowds.put(in.varint(), in.count());
+            crowds.put(in.varint(), in.count());
         }
-        return load;
+        return new Load(serving, committing, seatsTaken, crowds, in.remaining() > 0 && in.bool());
     }
 }

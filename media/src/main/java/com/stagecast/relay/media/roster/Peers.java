@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,19 @@ public final class Peers {
         return listenersByRoom.get(room) + crowdsElsewhere.get(room);
     }
 
+    /** The rooms for which {@link #listeners} is not 0. */
+    public LongStream rooms() {
+        return LongStream.concat(
+                crowdsElsewhere.keySet().longStream(), listenersByRoom.keySet().longStream());
+    }
+
+    /** Whether the cell's canary is ours to run: all servers would seat it, and of those alive we are first by name. */
+    public boolean runsCanary() {
+        return reports.entrySet().stream()
+                .allMatch(each ->
+                        each.getValue().load().seatsCanaries() && each.getKey().compareTo(self.name()) >= 0);
+    }
+
     void count(long room, int change) {
         seatsTaken += change;
         if (listenersByRoom.addTo(room, change) + change == 0) {
@@ -96,7 +110,7 @@ public final class Peers {
     long onTick(long now, boolean feedAlive, boolean committing) {
         if (now >= reportAtNs) {
             reportAtNs = now + REPORT_NS;
-            Load load = new Load(feedAlive, committing, seatsTaken, crowds());
+            Load load = new Load(feedAlive, committing, seatsTaken, crowds(), true);
             note(self.name(), load);
             load.write(out);
             mesh.links(Role.VOICE).stream().filter(Link::isDialed).forEach(peer -> peer.send(out));

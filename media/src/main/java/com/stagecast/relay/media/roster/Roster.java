@@ -2,6 +2,7 @@ package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -88,8 +89,8 @@ public final class Roster {
         if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
             generation = shown.generation() + 1;
         }
-        Claim claim = add(seat, generation, Claim.State.COMMITTING, holder);
-        committing.add(claim);
+        Claim claim = add(seat, generation, isCanary(seat) ? Claim.State.SIGNING : Claim.State.COMMITTING, holder);
+        (isCanary(seat) ? toSign : committing).add(claim);
         return claim;
     }
 
@@ -135,6 +136,9 @@ public final class Roster {
             return;
         }
         claim.state = Claim.State.RELEASED;
+        if (isCanary(claim.seat)) {
+            return;
+        }
         committing.remove(claim);
         claims.computeIfPresent(claim.seat, (_, all) -> all.remove(claim) && all.isEmpty() ? null : all);
         peers.count(claim.seat.room(), -1);
@@ -143,10 +147,17 @@ public final class Roster {
 
     private Claim add(Seat seat, long generation, Claim.State state, Claim.Holder holder) {
         Claim claim = new Claim(this, seat, generation, state, holder, env.nowNs());
-        claims.computeIfAbsent(seat, _ -> new ArrayList<>(1)).add(claim);
-        peers.count(seat.room(), 1);
-        outbox.changed(seat);
+        if (!isCanary(seat)) {
+            claims.computeIfAbsent(seat, _ -> new ArrayList<>(1)).add(claim);
+            peers.count(seat.room(), 1);
+            outbox.changed(seat);
+        }
         return claim;
+    }
+
+    /** The directory never hears of a canary, so no count, list or event shows it. */
+    private static boolean isCanary(Seat seat) {
+        return seat.participant().equals(CanaryState.PARTICIPANT);
     }
 
     private long clock() {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -12,6 +13,10 @@ import com.stagecast.relay.protocol.wire.Writer;
 record Pass(long room, String participant, long generation, long issuedAtMs) {
     Pass committedAs(long newGeneration) {
         return new Pass(room, participant, newGeneration, issuedAtMs);
+    }
+
+    boolean isCanary() {
+        return participant.equals(CanaryState.PARTICIPANT);
     }
 
     byte[] toBytes() {

@@ -71,7 +71,7 @@ final class Seats {
             close(seat, objection);
         } else if (list(seat)) {
             setState(seat, Seat.State.SEATED);
-            env.counters().get("joins_total").increment();
+            env.counters().get("joins_total").add(weight(seat));
             seat.onJoined(receipt);
         }
     }
@@ -91,7 +91,7 @@ final class Seats {
         }
         seat.claim = roster.resume(seat.pass.room(), seat.pass.participant(), seat.pass.generation(), seat);
         setState(seat, Seat.State.SEATED);
-        env.counters().get("takeovers_total").increment();
+        env.counters().get("takeovers_total").add(weight(seat));
     }
 
     /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
@@ -184,12 +184,17 @@ final class Seats {
         return true;
     }
 
+    /** A canary takes no seat from a listener, and is not counted as one. */
+    private static int weight(Seat seat) {
+        return seat.pass.isCanary() ? 0 : 1;
+    }
+
     private void setState(Seat seat, Seat.State state) {
         if (seat.state != Seat.State.CLOSED) {
-            byState[seat.state.ordinal()].add(-1);
+            byState[seat.state.ordinal()].add(-weight(seat));
         }
         if (state != Seat.State.CLOSED) {
-            byState[state.ordinal()].increment();
+            byState[state.ordinal()].add(weight(seat));
         }
         seat.state = state;
     }

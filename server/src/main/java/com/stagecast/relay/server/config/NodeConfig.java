@@ -24,7 +24,8 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
         METRICS(1),
         API(2),
         WEBRTC(5),
-        RTP(6);
+        RTP(6),
+        CANARY(7);
 
         private final int offset;
 

@@ -13,9 +13,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 
 /** Puts the edges on a voice server's thread. */
@@ -34,21 +32,6 @@ final class Edges {
             Port port = loop.open(bound.withPort(number));
             return new Ports.Opened(port, port::start, port::close);
         };
-        try {
-            return loop.ask(() -> build(context, voice, edge, ports)).join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof UncheckedIOException portTaken) {
-                throw portTaken.getCause();
-            }
-            throw e;
-        }
-    }
-
-    private static Edge build(NodeContext context, VoiceServer voice, EdgeConfig config, Ports ports) {
-        try {
-            return new Edge(context, voice, config, ports);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, ports));
     }
 }

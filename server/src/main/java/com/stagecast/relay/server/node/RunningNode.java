@@ -7,6 +7,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.Port;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.host.http.TlsFiles;
@@ -15,12 +16,15 @@ import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.RaftMember;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.canary.Canary;
+import com.stagecast.relay.server.canary.CanaryTokens;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.NodeConfig.Service;
@@ -50,6 +54,7 @@ public final class RunningNode implements AutoCloseable {
     private final NodeConfig config;
     private final Provision provision;
     private final Credentials credentials;
+    private final CanaryTokens tokens;
     private final Hooks hooks;
 
     private RunningNode(ClusterDir dir, String name, Hooks hooks) throws IOException {
@@ -60,6 +65,7 @@ public final class RunningNode implements AutoCloseable {
         provision = dir.keys(name).read(config.node());
         credentials = new Credentials(dir.jwksFile(), dir.keys(name), health.counters("keys"));
         parts.push(credentials);
+        tokens = new CanaryTokens(credentials, provision::cellKey);
     }
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
@@ -114,7 +120,11 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
-                case VOICE -> serveEdges(loop, run(role, loop, this::voiceServer));
+                case VOICE -> {
+                    Started<VoiceServer> voice = run(role, loop, this::voiceServer);
+                    serveEdges(loop, voice);
+                    startCanary(loop, voice);
+                }
             }
             health.watch(label(role), loop);
             Counter catalogVersion = loop.counters().get("catalog_version");
@@ -138,6 +148,14 @@ public final class RunningNode implements AutoCloseable {
         keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters));
     }
 
+    private void startCanary(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
+        LoopCalls.call(loop, () -> {
+            Port port = loop.open(Address.of(config.bindOf(Service.CANARY)));
+            port.start(new Canary(port, voice.context(), tokens, voice.machine()));
+            return port;
+        });
+    }
+
     private void serveApi(Started<Registry> registry) throws IOException {
         keep(ApiServer.start(registry.context(), registry.machine(), config.bindOf(Service.API), credentials.tls()));
     }
@@ -152,7 +170,7 @@ public final class RunningNode implements AutoCloseable {
                     provision.cellKey(),
                     provision.coreKey(),
                     cluster.seeds(),
-                    credentials);
+                    tokens);
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));
             return hooks.machine(role, machine);

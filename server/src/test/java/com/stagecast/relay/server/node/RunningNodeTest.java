@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -94,6 +97,32 @@ class RunningNodeTest {
     }
 
     @Test
+    void runsACanaryThatHearsUnseenAndGoesDeafWithoutASeat() throws Exception {
+        start("one", "two");
+        await(() -> canary() == CanaryState.IDLE);
+        admin(new Write.CreateRoom("final"));
+        admin(new Write.GrantFloor("final", "SPEAKER"));
+        admin(new Write.PutCell("west", 0));
+        await(() -> canary() == CanaryState.QUIET);
+        try (Speaker speaker =
+                Speaker.connect(dir.relayUrl(), token("final", Claims.Access.SPEAKER), new SpeakerEvents() {})) {
+            await(() -> {
+                speaker.send(new byte[] {1, 2, 3}, 20_000);
+                return canary() == CanaryState.HEARING;
+            });
+        }
+
+        assertThat(admin(new Read.GetCounts("final")).listeners()).isZero();
+        assertThat(running.getFirst().counters().get("voice").snapshot())
+                .containsEntry("listeners", 0L)
+                .containsEntry("joins_total", 0L);
+        assertThat(probe("one", "/metrics")).containsPattern("stagecast_canary_frames_total\\{.*} [1-9]");
+
+        admin(new Write.Drain(Write.Target.NODE, "one", 1));
+        await(() -> canary() == CanaryState.DEAF);
+    }
+
+    @Test
     void isLiveButNotReadyWithoutItsCluster() throws Exception {
         running.add(RunningNode.start(dir, "two", Hooks.NONE));
 
@@ -168,6 +197,17 @@ class RunningNodeTest {
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
             return api.call(write);
         }
+    }
+
+    private <A> A admin(Request<A> request) throws IOException {
+        String token = token("", Claims.Access.ADMIN);
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
+            return ((Answer.Ok<A>) api.call(request)).value();
+        }
+    }
+
+    private CanaryState canary() throws IOException {
+        return admin(new Read.GetCluster()).cells().getFirst().canary();
     }
 
     private boolean isAccepted(String token) throws IOException {
