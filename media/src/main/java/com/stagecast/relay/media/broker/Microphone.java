@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -25,10 +26,9 @@ final class Microphone {
     final long room;
     final String speaker;
     final List<Connection> connections = new ArrayList<>();
+    private final ReplayWindow admitted = new ReplayWindow();
     private long source;
     private long base;
-    private long highest;
-    private long seen; // bit n: sequence (highest - n) has been admitted
 
     Microphone(long room, String speaker) {
         this.room = room;
@@ -43,7 +43,7 @@ final class Microphone {
                 return false;
             }
             source = connection.hello.source();
-            long used = Math.max(base, highest);
+            long used = Math.max(base, highest());
             base = itsBase > used ? itsBase : Math.max(used + BASE_STEP, wallMs * BASE_PER_MS);
         }
         base = Math.max(base, itsBase);
@@ -64,22 +64,15 @@ final class Microphone {
     }
 
     long highest() {
-        return highest;
+        return admitted.highest();
     }
 
     /** Speakers repeat frames. Late ones that are new still pass, since the voice servers wait for them. */
     boolean isNew(Frame frame) {
-        long behind = highest - frame.sequence();
-        return behind < 0 || (behind < Long.SIZE && (seen >>> behind & 1) == 0);
+        return admitted.isNew(frame.sequence());
     }
 
     void onAdmitted(Frame frame) {
-        long ahead = frame.sequence() - highest;
-        if (ahead > 0) {
-            seen = (ahead >= Long.SIZE ? 0 : seen << ahead) | 1;
-            highest = frame.sequence();
-        } else {
-            seen |= 1L << -ahead;
-        }
+        admitted.add(frame.sequence());
     }
 }

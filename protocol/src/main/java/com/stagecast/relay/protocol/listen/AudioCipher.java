@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.listen;
 
+import com.stagecast.relay.protocol.secure.ChaCha20;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -7,10 +8,8 @@ import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.bouncycastle.crypto.engines.ChaCha7539Engine;
 import org.bouncycastle.crypto.macs.SipHash;
 import org.bouncycastle.crypto.params.KeyParameter;
-import org.bouncycastle.crypto.params.ParametersWithIV;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +29,11 @@ public final class AudioCipher {
 
     public static final int MAX_BODY_BYTES = Datagram.MAX_BYTES - BODY_AT;
 
-    private final ChaCha7539Engine stream = new ChaCha7539Engine();
+    private final ChaCha20 stream = new ChaCha20();
     private final MessageDigest sha256 = newSha256();
     private final SipHash sipHash = new SipHash();
     private final KeyParameter tagKey = new KeyParameter(new byte[16]);
     private final ByteBuffer tagKeyBytes = ByteBuffer.wrap(tagKey.getKey());
-    private final ByteBuffer nonce = ByteBuffer.allocate(12);
     private final byte[] digest = new byte[32];
     private final ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
     private final Reader body = new Reader(buffer.array());
@@ -44,7 +42,7 @@ public final class AudioCipher {
     /** Encrypts a body for {@link #copyFor}, and returns the datagram's length. A stamp is good once under a key. */
     public int seal(byte[] roomKey, long newStampUs, Writer plain) {
         buffer.put(0, (byte) Datagram.AUDIO).putLong(STAMP_AT, newStampUs);
-        start(roomKey, newStampUs).processBytes(plain.array(), 0, plain.length(), buffer.array(), BODY_AT);
+        stream.start(roomKey, newStampUs).apply(plain.array(), 0, plain.length(), buffer.array(), BODY_AT);
         int length = BODY_AT + plain.length();
         hash(buffer.array(), length);
         return length;
@@ -70,21 +68,13 @@ public final class AudioCipher {
         if (length > MAX_BODY_BYTES || tag(keys.tagHigh(), keys.tagLow()) != claimedTag) {
             return null;
         }
-        start(keys.room(), stampUs).processBytes(datagram.array(), BODY_AT, length, buffer.array(), 0);
+        stream.start(keys.room(), stampUs).apply(datagram.array(), BODY_AT, length, buffer.array(), 0);
         return body.wrap(buffer.array(), length);
     }
 
     /** The stamp of the datagram that was last opened. */
     public long stampUs() {
         return stampUs;
-    }
-
-    private ChaCha7539Engine start(byte[] roomKey, long stamp) {
-        stream.init(
-                true,
-                new ParametersWithIV(
-                        new KeyParameter(roomKey), nonce.putLong(4, stamp).array()));
-        return stream;
     }
 
     private void hash(byte[] datagram, int length) {

@@ -2,50 +2,72 @@ package com.stagecast.relay.protocol.secure;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.nio.ByteBuffer;
-import org.bouncycastle.crypto.InvalidCipherTextException;
-import org.bouncycastle.crypto.modes.ChaCha20Poly1305;
-import org.bouncycastle.crypto.params.AEADParameters;
+import org.bouncycastle.crypto.macs.Poly1305;
 import org.bouncycastle.crypto.params.KeyParameter;
+import org.bouncycastle.util.Arrays;
+import org.bouncycastle.util.Pack;
 
-/** ChaCha20-Poly1305 (RFC 8439) over the tail of a message, with its head as associated data. */
+/**
+ * ChaCha20-Poly1305 over the tail of a message, with its head as associated data. It joins Bouncy Castle's two
+ * primitives as section 2.8 of RFC 8439 says, because the library's own joint leaves a kilobyte of garbage a message.
+ */
 public final class Aead {
     public static final int TAG_BYTES = 16;
+
+    private static final byte[] ZEROS = new byte[Keys.BYTES];
+    private static final ThreadLocal<Aead> OF_THREAD = ThreadLocal.withInitial(Aead::new);
+
+    private final ChaCha20 stream = new ChaCha20();
+    private final Poly1305 mac = new Poly1305();
+    private final KeyParameter macKey = new KeyParameter(ZEROS);
+    private final byte[] lengths = new byte[2 * Long.BYTES];
+    private final byte[] expectedTag = new byte[TAG_BYTES];
 
     private Aead() {}
 
     /** Appends the encrypted plaintext and a tag to {@code out}. A counter must never be used twice with one key. */
     public static void seal(byte[] key, long counter, Writer out, byte[] plain, int length) {
-        ChaCha20Poly1305 cipher = start(true, key, counter, out.array(), out.length());
+        Aead aead = start(key, counter);
         int at = out.reserve(length + TAG_BYTES);
-        try {
-            cipher.doFinal(out.array(), at + cipher.processBytes(plain, 0, length, out.array(), at));
-        } catch (InvalidCipherTextException e) {
-            throw new AssertionError("encryption checks no tag", e);
-        }
+        aead.stream.apply(plain, 0, length, out.array(), at);
+        aead.writeTag(out.array(), at, length, out.array(), at + length);
     }
 
-    /** Decrypts what is left of {@code in} into {@code plain}, and says whether the whole message is authentic. */
+    /** Decrypts what is left of {@code in} into {@code plain}, if the whole message is authentic, and says if it is. */
     public static boolean open(byte[] key, long counter, Reader in, Writer plain) {
-        if (in.remaining() < TAG_BYTES) {
+        int length = in.remaining() - TAG_BYTES;
+        if (length < 0) {
             return false;
         }
-        ChaCha20Poly1305 cipher = start(false, key, counter, in.array(), in.position());
-        plain.clear().reserve(in.remaining() - TAG_BYTES);
-        try {
-            cipher.doFinal(
-                    plain.array(), cipher.processBytes(in.array(), in.position(), in.remaining(), plain.array(), 0));
-            return true;
-        } catch (InvalidCipherTextException e) {
+        Aead aead = start(key, counter);
+        aead.writeTag(in.array(), in.position(), length, aead.expectedTag, 0);
+        if (!Arrays.constantTimeAreEqual(TAG_BYTES, aead.expectedTag, 0, in.array(), in.position() + length)) {
             return false;
         }
+        plain.clear().reserve(length);
+        aead.stream.apply(in.array(), in.position(), length, plain.array(), 0);
+        return true;
     }
 
-    private static ChaCha20Poly1305 start(boolean seals, byte[] key, long counter, byte[] head, int headLength) {
-        ChaCha20Poly1305 cipher = new ChaCha20Poly1305();
-        byte[] nonce = ByteBuffer.allocate(12).putLong(4, counter).array();
-        cipher.init(seals, new AEADParameters(new KeyParameter(key), 8 * TAG_BYTES, nonce));
-        cipher.processAADBytes(head, 0, headLength);
-        return cipher;
+    /** Block 0 of the stream keys the tag, and the text starts at block 1. */
+    private static Aead start(byte[] key, long counter) {
+        Aead aead = OF_THREAD.get();
+        aead.stream.start(key, counter).apply(ZEROS, 0, Keys.BYTES, aead.macKey.getKey(), 0);
+        aead.mac.init(aead.macKey);
+        return aead;
+    }
+
+    private void writeTag(byte[] message, int headLength, int textLength, byte[] to, int toAt) {
+        absorbPadded(message, 0, headLength);
+        absorbPadded(message, headLength, textLength);
+        Pack.longToLittleEndian(headLength, lengths, 0);
+        Pack.longToLittleEndian(textLength, lengths, Long.BYTES);
+        mac.update(lengths, 0, lengths.length);
+        mac.doFinal(to, toAt);
+    }
+
+    private void absorbPadded(byte[] message, int at, int length) {
+        mac.update(message, at, length);
+        mac.update(ZEROS, 0, Math.floorMod(-length, TAG_BYTES));
     }
 }

@@ -19,16 +19,16 @@ public final class Session {
     private final long id;
     private final byte[] sendKey;
     private final byte[] receiveKey;
+    private final ReplayWindow received = new ReplayWindow();
     private Address peer;
     private long sent;
-    private long newest;
-    private long seen = 1; // bit n: counter (newest - n) has arrived. Counter 0 is the hello's.
 
     Session(long id, Address peer, byte[] sendKey, byte[] receiveKey) {
         this.id = id;
         this.peer = peer;
         this.sendKey = sendKey;
         this.receiveKey = receiveKey;
+        received.add(0); // the hello's
     }
 
     public long id() {
@@ -65,20 +65,11 @@ public final class Session {
      */
     public @Nullable Reader open(Reader datagram) {
         long counter = datagram.u64();
-        long behind = newest - counter;
-        if (counter < 0 || behind >= Long.SIZE || (behind >= 0 && (seen >>> behind & 1) != 0)) {
-            return null;
-        }
         Scratch scratch = SCRATCH.get();
-        if (!Aead.open(receiveKey, counter, datagram, scratch.plain)) {
+        if (!received.isNew(counter) || !Aead.open(receiveKey, counter, datagram, scratch.plain)) {
             return null;
         }
-        if (behind >= 0) {
-            seen |= 1L << behind;
-        } else {
-            seen = (-behind >= Long.SIZE ? 0 : seen << -behind) | 1;
-            newest = counter;
-        }
+        received.add(counter);
         return scratch.in.wrap(scratch.plain.array(), scratch.plain.length());
     }
 
