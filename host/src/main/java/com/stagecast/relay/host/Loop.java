@@ -159,7 +159,7 @@ public abstract class Loop implements AutoCloseable {
         }
     }
 
-    private void runSafely(Runnable task) {
+    protected final void runSafely(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException e) {

@@ -17,6 +17,9 @@ final class Limits {
     /** Clients that run this far behind use up half of a frame's life themselves. */
     private static final long MOST_LAG_NS = Timing.MAX_AGE_NS / 2;
 
+    /** The relay is charged with this wait, but a longer one would also thin out the rush that it has to meet. */
+    private static final long MOST_KEY_EXCHANGE_WAIT_NS = Timing.SECOND / 2;
+
     private static final double LEAST_LOAD = 0.98;
 
     /** A limit on one of these is meant to bite, so a run that gave it nothing to measure proves nothing. */
@@ -111,6 +114,10 @@ final class Limits {
         if (evidence.lag.value() > MOST_LAG_NS) {
             spoiled.add("simulated clients fell %.0f ms behind in the period before %.0f s"
                     .formatted(evidence.lag.value() / 1e6, evidence.lag.atNs() / 1e9));
+        }
+        if (evidence.tally.keyExchangeWaitNs > MOST_KEY_EXCHANGE_WAIT_NS) {
+            spoiled.add("a simulated client waited %.0f ms for its turn to exchange keys"
+                    .formatted(evidence.tally.keyExchangeWaitNs / 1e6));
         }
         long places = evidence.programme.listeners()
                 + evidence.scenario.events().stream()

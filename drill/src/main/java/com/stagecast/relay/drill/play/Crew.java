@@ -72,6 +72,7 @@ final class Crew {
         // Just before the end, so that what a scenario does on the second falls into the next period.
         at(endNs - 1, () -> {
             countHeads(period);
+            tally.keyExchangeWaitNs = Math.max(tally.keyExchangeWaitNs, shard.takeKeyExchangeWaitNs());
             long lagNs = shard.takeLagNs();
             if (lagNs > lag.value()) {
                 lag = new Finding((double) lagNs, endNs, "a thread of simulated clients");

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Venue;
 import com.stagecast.relay.drill.rig.LinkModel;
@@ -23,9 +24,12 @@ final class Place {
 
     private Venue venue;
     private @Nullable Visit visit;
+    private @Nullable Token token;
     private int turnovers;
     private boolean gone;
     private boolean served;
+
+    private record Token(String participant, int room, String text) {}
 
     Place(Crew crew, int number, Venue venue, @Nullable Audit audit) {
         this.crew = crew;
@@ -35,6 +39,7 @@ final class Place {
         random = crew.stage.scenario.seeds().stream("listener", number);
         link = Crew.draw(crew.stage.scenario.listenerLink(random), random);
         crew.places.add(this);
+        token(participant(1), venue.rooms().getFirst()); // now, before anything is timed
         planFreeze(crew.stage.scenario.habits().stopReading());
     }
 
@@ -116,8 +121,21 @@ final class Place {
         }
     }
 
+    /** A listener keeps its token when it joins again. Minting one is the backend's work, not the phone's. */
+    String token(String participant, RoomPlan room) {
+        if (token == null || token.room != room.number() || !token.participant.equals(participant)) {
+            String text = crew.stage.rig.token(participant, room.name(), Claims.Access.LISTENER);
+            token = new Token(participant, room.number(), text);
+        }
+        return token.text;
+    }
+
     RoomGroup group() {
         return venue.rooms().getFirst().group();
+    }
+
+    private String participant(int turnover) {
+        return "listener-" + number + "-" + turnover;
     }
 
     private String preferredCell() {
@@ -131,7 +149,7 @@ final class Place {
             return;
         }
         RoomPlan room = venue.roomAt(nowNs);
-        Visit begun = new Visit(this, room, "listener-" + number + "-" + turnovers, cell, event);
+        Visit begun = new Visit(this, room, participant(turnovers), cell, event);
         visit = begun;
         begun.start();
         long stayNs = group().stayS().secondsAsNs(random);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.play;
 
-import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.record.Ear;
 import com.stagecast.relay.drill.record.Tally;
@@ -275,7 +274,7 @@ final class Visit implements ListenerEvents {
 
         Phone() {
             device = place.crew.open(place.link, place.random, this);
-            String token = stage.rig.token(participant, room.name(), Claims.Access.LISTENER);
+            String token = place.token(participant, room);
             ListenerOptions options = ListenerOptions.DEFAULT.preferring(preferredCell);
             machine = new ListenerMachine(device.env(), stage.rig.relay(), token, options, Visit.this);
             device.run(machine);
@@ -292,6 +291,11 @@ final class Visit implements ListenerEvents {
                 machine.leave();
             }
             device.close();
+        }
+
+        @Override
+        public boolean isJoining() {
+            return seating == null;
         }
 
         @Override

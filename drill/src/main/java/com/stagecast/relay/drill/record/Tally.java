@@ -47,6 +47,9 @@ public final class Tally {
     /** When the last listener that had to wait for a seat heard, or gave up. */
     public long overloadEndedNs;
 
+    /** The longest that a newcomer's key exchange waited for its thread. The relay is charged with that time. */
+    public long keyExchangeWaitNs;
+
     /** Totals from which report values are worked out. */
     public enum Sum {
         AUDIO_DATAGRAMS,
@@ -134,6 +137,7 @@ public final class Tally {
         offAir.addAll(other.offAir);
         handoffs.addAll(other.handoffs);
         overloadEndedNs = Math.max(overloadEndedNs, other.overloadEndedNs);
+        keyExchangeWaitNs = Math.max(keyExchangeWaitNs, other.keyExchangeWaitNs);
     }
 
     public CellTally cell(String name) {

@@ -9,6 +9,11 @@ public interface Device {
     interface Watcher {
         Watcher NONE = new Watcher() {};
 
+        /** Whether the client has no seat yet, and so loses nothing but time by waiting for its thread. */
+        default boolean isJoining() {
+            return false;
+        }
+
         /** The link lost a datagram, whose first byte was {@code type}. */
         default void onLost(boolean inbound, int type, long atNs) {}
 

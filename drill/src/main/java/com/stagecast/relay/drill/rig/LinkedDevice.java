@@ -39,6 +39,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     private long stallUntilNs = Long.MIN_VALUE;
     private double extraLoss;
     private long extraDelayNs;
+    private boolean exchangingKeys;
     private boolean closed;
 
     public LinkedDevice(Port port, Timer clock, long seed, LinkModel model, long wallOffsetMs, Watcher watcher) {
@@ -132,7 +133,7 @@ public final class LinkedDevice implements Device, Env, Machine {
             while (!frozenTasks.isEmpty()) {
                 frozenTasks.removeFirst().run();
             }
-            if (machine != null) {
+            if (machine != null && !exchangingKeys) {
                 machineDueNs = machine.onTick();
             }
         }
@@ -163,9 +164,29 @@ public final class LinkedDevice implements Device, Env, Machine {
     }
 
     private void deliver(Address from, Reader datagram) {
-        if (machine != null) {
+        if (typeOf(datagram) == Datagram.OFFER && watcher.isJoining()) {
+            exchangeKeys(from, new Reader(datagram.raw(datagram.remaining())));
+        } else if (machine != null) {
             machine.onDatagram(from, datagram);
         }
+    }
+
+    /**
+     * Answering an offer costs as much as ten audio datagrams, so a crowd of newcomers takes turns. Meanwhile the SDK's
+     * timers stand still, as on a slow phone, and further offers are dropped: they answer repeats of the same probe.
+     */
+    private void exchangeKeys(Address from, Reader offer) {
+        if (exchangingKeys) {
+            counters().dropped("offer_while_busy").increment();
+            return;
+        }
+        exchangingKeys = true;
+        port.inSpareTime(() -> {
+            exchangingKeys = false;
+            if (machine != null) {
+                machine.onDatagram(from, offer);
+            }
+        });
     }
 
     /** When something that is on the link now may go on. */

@@ -15,6 +15,11 @@ public interface Port {
 
     void wake();
 
+    /** Runs costly work once the thread's other clients have been served, and then has the machine ticked. */
+    default void inSpareTime(Runnable work) {
+        work.run();
+    }
+
     /** Takes a new address, and may leave the ghost at the old one for {@link #HAUNT_NS}. */
     void move(Machine ghost);
 

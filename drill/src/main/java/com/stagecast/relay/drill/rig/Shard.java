@@ -16,6 +16,11 @@ public interface Shard {
     /** The latest that this thread has run a timer since the last call: how far it fell behind. This thread only. */
     long takeLagNs();
 
+    /** The longest that a newcomer's key exchange has waited for this thread since the last call. */
+    default long takeKeyExchangeWaitNs() {
+        return 0;
+    }
+
     /** Forgets how far it has fallen behind so far. This thread only. */
     default void startMeasuring() {
         takeLagNs();

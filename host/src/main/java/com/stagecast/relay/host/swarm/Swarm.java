@@ -14,6 +14,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,9 +33,15 @@ public final class Swarm extends Loop {
     private static final int MAX_BATCHES_PER_SOCKET = 16;
     private static final long TIMERS_YIELD_NS = 10 * Timing.MS;
     private static final long FRESH_NS = 2 * Timing.MS;
+    private static final long CHORES_FOR_NS = Timing.MS;
 
     /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
     record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
+
+    private record Chore(long askedNs, Runnable work) {}
+
+    /** At most one for each client. */
+    private final Queue<Chore> chores = new ArrayDeque<>();
 
     private final Random random = new Random();
     private final Messages inbox = new Messages();
@@ -43,6 +51,7 @@ public final class Swarm extends Loop {
     private final Int2ObjectMap<Port> portsByFd = new Int2ObjectOpenHashMap<>();
     private final TimerWheel timers = new TimerWheel(nowNs());
     private final AtomicLong worstLagNs = new AtomicLong();
+    private final AtomicLong worstChoreWaitNs = new AtomicLong();
     private final Counter received = counters().get("udp_received_total");
     private final Counter refused = counters().dropped("send_refused");
     private final Counter unclaimed = counters().dropped("no_such_client");
@@ -101,6 +110,19 @@ public final class Swarm extends Loop {
     /** For any thread: the longest that a datagram or a timer can have waited for this swarm since the last call. */
     public long takeWorstLagNs() {
         return worstLagNs.getAndSet(0);
+    }
+
+    /**
+     * Runs one client's costly work in its turn, a little between each two looks at the sockets and timers. Separate
+     * devices would not hold each other up with it.
+     */
+    public void inSpareTime(Runnable work) {
+        chores.add(new Chore(nowNs(), work));
+    }
+
+    /** For any thread: the longest that work has waited for spare time since the last call. */
+    public long takeWorstSpareTimeWaitNs() {
+        return worstChoreWaitNs.getAndSet(0);
     }
 
     /** For any thread: datagrams that were lost because this swarm read its shared socket too slowly. */
@@ -167,6 +189,7 @@ public final class Swarm extends Loop {
         if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
             timers.expire(nowNs(), this::onTimer);
         }
+        runChores();
         refused.add(outbox.send(first.socket()));
         long endNs = nowNs();
         worstLagNs.accumulateAndGet(endNs - drainedNs, Math::max);
@@ -174,7 +197,16 @@ public final class Swarm extends Loop {
             return endNs;
         }
         drainedNs = startNs;
-        return timers.nextDueNs();
+        return chores.isEmpty() ? timers.nextDueNs() : endNs;
+    }
+
+    private void runChores() {
+        long untilNs = nowNs() + CHORES_FOR_NS;
+        while (!chores.isEmpty() && nowNs() < untilNs) {
+            Chore chore = chores.remove();
+            worstChoreWaitNs.accumulateAndGet(nowNs() - chore.askedNs(), Math::max);
+            runSafely(chore.work());
+        }
     }
 
     private boolean receiveFromAll() {

@@ -16,13 +16,16 @@ final class TimerWheel {
     private final List<List<SwarmClient>> slots =
             Stream.<List<SwarmClient>>generate(ArrayList::new).limit(SLOTS).toList();
     private long expiredMs;
+    /** Until when it is catching up. A timer that is set meanwhile waits for the next call, or that might never end. */
+    private long reachedMs;
 
     TimerWheel(long nowNs) {
         expiredMs = nowNs / Timing.MS;
+        reachedMs = expiredMs;
     }
 
     void schedule(SwarmClient client, long dueNs) {
-        long dueMs = Math.clamp(Math.ceilDiv(dueNs, Timing.MS), expiredMs + 1, expiredMs + SLOTS - 1);
+        long dueMs = Math.min(Math.max(Math.ceilDiv(dueNs, Timing.MS), reachedMs + 1), expiredMs + SLOTS - 1);
         if (dueMs < client.dueMs) {
             client.dueMs = dueMs;
             slot(dueMs).add(client);
@@ -30,7 +33,8 @@ final class TimerWheel {
     }
 
     void expire(long nowNs, Consumer<SwarmClient> tick) {
-        while (expiredMs < nowNs / Timing.MS) {
+        reachedMs = nowNs / Timing.MS;
+        while (expiredMs < reachedMs) {
             List<SwarmClient> slot = slot(++expiredMs);
             for (SwarmClient client : slot) {
                 if (client.dueMs == expiredMs) {

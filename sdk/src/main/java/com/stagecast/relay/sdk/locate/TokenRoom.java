@@ -17,6 +17,8 @@ public final class TokenRoom {
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/])|.)");
 
+    private static final Pattern BASE64_URL = Pattern.compile("[A-Za-z0-9_-]+");
+
     private TokenRoom() {}
 
     /** Throws {@link IllegalArgumentException}, with the cause, if the token names no room. */
@@ -38,7 +40,7 @@ public final class TokenRoom {
 
     private static String claims(String token) {
         String[] parts = token.split("\\.", -1);
-        if (parts.length != 3 || !parts[1].matches("[A-Za-z0-9_-]+") || parts[1].length() % 4 == 1) {
+        if (parts.length != 3 || !BASE64_URL.matcher(parts[1]).matches() || parts[1].length() % 4 == 1) {
             throw new IllegalArgumentException("the token is not a signed JWT");
         }
         return new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8);

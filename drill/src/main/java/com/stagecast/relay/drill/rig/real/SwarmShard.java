@@ -70,8 +70,14 @@ public final class SwarmShard implements Shard, AutoCloseable {
     }
 
     @Override
+    public long takeKeyExchangeWaitNs() {
+        return swarm.takeWorstSpareTimeWaitNs();
+    }
+
+    @Override
     public void startMeasuring() {
         takeLagNs();
+        takeKeyExchangeWaitNs();
         dropsBefore = swarm.kernelDrops();
     }
 
@@ -129,6 +135,14 @@ public final class SwarmShard implements Shard, AutoCloseable {
         @Override
         public void wake() {
             client.wake();
+        }
+
+        @Override
+        public void inSpareTime(Runnable work) {
+            swarm.inSpareTime(() -> {
+                client.wake();
+                work.run();
+            });
         }
 
         @Override
