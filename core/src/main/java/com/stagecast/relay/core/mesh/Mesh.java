@@ -39,6 +39,8 @@ public final class Mesh implements Machine {
 
     private static final long FORGET_AFTER_NS = 8 * Timing.SECOND;
 
+    private static final Topic[] TOPICS = Topic.values();
+
     private final Env env;
     private final NodeContext context;
     private final Role role;
@@ -169,7 +171,7 @@ public final class Mesh implements Machine {
             start(link, session);
         }
         link.allowance().spend(env.nowNs());
-        Topic topic = message.choice(Topic.values());
+        Topic topic = message.choice(TOPICS);
         if (link.isDisplaced(session.id())) {
             if (topic != Topic.PING || link.silentNs() < TAKE_BACK_AFTER_NS) {
                 env.counters().dropped("unknown_session").increment();

@@ -29,7 +29,7 @@ final class FanOutBench {
     String play() throws IOException {
         int threads = Math.clamp(
                 trial.allListeners() / 1000, 1, Math.max(1, trial.loadCpus().count() - 1));
-        try (Swarm casters = testbed.network().swarm("casters", false);
+        try (Swarm casters = testbed.network().swarm("casters", trial.socketEach());
                 Crowd crowd = new Crowd(testbed, "seated", threads, trial.socketEach());
                 Crowd wave = new Crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
             for (int room = 0; room < trial.rooms(); room++) {

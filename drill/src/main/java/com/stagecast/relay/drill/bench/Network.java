@@ -51,8 +51,7 @@ final class Network implements AutoCloseable {
                         + holder.pid(),
                 "address add " + NODES + "/24 dev load0",
                 "address add " + LISTENERS + "/24 dev load0",
-                "link set load0 up",
-                "route add local 10.0.0.0/8 dev lo");
+                "link set load0 up");
         ip(
                 network.enterServer(),
                 "link set lo up",
@@ -79,7 +78,12 @@ final class Network implements AutoCloseable {
         if (socketEach) {
             return Swarm.onPorts(name, Address.of(new InetSocketAddress(ip(LISTENERS), 0)));
         }
-        return holder == null ? Swarm.onLoopback(name) : Swarm.onRange(name, Address.ipv4(0x0a000001, 0));
+        if (holder == null) {
+            return Swarm.onLoopback(name);
+        }
+        // Only now: such a route makes the kernel check the source of every datagram that the namespace receives.
+        ip(List.of(), "route replace local 10.0.0.0/8 dev lo");
+        return Swarm.onRange(name, Address.ipv4(0x0a000001, 0));
     }
 
     /** From now on the far end of the pair drops what the server sends to listeners, as not being for this host. */

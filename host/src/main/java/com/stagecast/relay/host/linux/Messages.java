@@ -3,6 +3,7 @@ package com.stagecast.relay.host.linux;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of datagrams for {@code sendmmsg} or {@code recvmmsg}; each instance serves one direction and one thread.
@@ -37,6 +38,9 @@ public final class Messages {
 
     private final Memory memory = Memory.allocate(CAPACITY * (HEADER_BYTES + SLOT_BYTES));
     private final ByteBuffer bytes = memory.bytes();
+    /** Frames come from the same few senders, whose addresses need not be allocated again. */
+    private final @Nullable Address[] recentPeers = new Address[1024];
+
     private int count;
 
     public Messages() {
@@ -77,7 +81,7 @@ public final class Messages {
     }
 
     public Address peer(int index) {
-        return SockAddr.read(bytes, slot(index) + PEER);
+        return SockAddr.read(bytes, slot(index) + PEER, recentPeers);
     }
 
     /** Needs {@link #reportLocalIps}. */

@@ -1,7 +1,9 @@
 package com.stagecast.relay.host.linux;
 
 import com.stagecast.relay.protocol.env.Address;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The kernel's {@code sockaddr_in} and {@code sockaddr_in6}, in little-endian memory. */
 final class SockAddr {
@@ -28,10 +30,34 @@ final class SockAddr {
     }
 
     static Address read(ByteBuffer memory, int at) {
-        int port = Short.toUnsignedInt(Short.reverseBytes(memory.getShort(at + 2)));
+        return new Address(high(memory, at), low(memory, at), port(memory, at));
+    }
+
+    /** Finds the address in a table whose length is a power of two, or makes it and leaves it there. */
+    static Address read(ByteBuffer memory, int at, @Nullable Address[] recent) {
+        long high = high(memory, at);
+        long low = low(memory, at);
+        int port = port(memory, at);
+        int slot = (int) HashCommon.mix((high ^ low) * 65_537 + port) & (recent.length - 1);
+        Address known = recent[slot];
+        if (known == null || known.high() != high || known.low() != low || known.port() != port) {
+            known = new Address(high, low, port);
+            recent[slot] = known;
+        }
+        return known;
+    }
+
+    private static long high(ByteBuffer memory, int at) {
+        return memory.getShort(at) == INET ? 0 : Long.reverseBytes(memory.getLong(at + 8));
+    }
+
+    private static long low(ByteBuffer memory, int at) {
         return memory.getShort(at) == INET
-                ? Address.ipv4(Integer.reverseBytes(memory.getInt(at + 4)), port)
-                : new Address(
-                        Long.reverseBytes(memory.getLong(at + 8)), Long.reverseBytes(memory.getLong(at + 16)), port);
+                ? Address.IPV4_PREFIX | Integer.toUnsignedLong(Integer.reverseBytes(memory.getInt(at + 4)))
+                : Long.reverseBytes(memory.getLong(at + 16));
+    }
+
+    private static int port(ByteBuffer memory, int at) {
+        return Short.toUnsignedInt(Short.reverseBytes(memory.getShort(at + 2)));
     }
 }

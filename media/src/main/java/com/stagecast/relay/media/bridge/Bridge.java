@@ -13,7 +13,7 @@ import com.stagecast.relay.media.stream.Subscriber;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -75,7 +75,7 @@ public final class Bridge implements Machine {
         return Math.min(Math.min(voiceServers.onTick(), brokers.onTick()), Math.min(voter.onTick(), mesh.onTick()));
     }
 
-    private void onFrame(long room, Frame frame) {
+    private void onFrame(long room, FrameBuffer frame) {
         Newest newest = newestByRoom.get(room);
         if (newest == null || frame.grant() < newest.grant || frame.brokerEpoch() < newest.brokerEpoch) {
             env.counters().dropped("fenced").increment();

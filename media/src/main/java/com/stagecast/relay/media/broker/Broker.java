@@ -14,7 +14,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -68,7 +68,7 @@ public final class Broker implements Machine {
         return Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
     }
 
-    private boolean admit(long roomId, String speaker, Frame frame) {
+    private boolean admit(long roomId, String speaker, FrameBuffer frame) {
         long now = env.nowNs();
         Room room = mesh.catalog().room(roomId);
         if (room == null || !room.floor().isHeldBy(speaker) || room.floor().grant() != frame.grant()) {

@@ -1,7 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.protocol.secure.ReplayWindow;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,11 +68,11 @@ final class Microphone {
     }
 
     /** Speakers repeat frames. Late ones that are new still pass, since the voice servers wait for them. */
-    boolean isNew(Frame frame) {
+    boolean isNew(FrameBuffer frame) {
         return admitted.isNew(frame.sequence());
     }
 
-    void onAdmitted(Frame frame) {
+    void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
     }
 }

@@ -19,6 +19,7 @@ import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -46,6 +47,8 @@ final class Speakers implements Guests {
     /** More frames than this in a row are not a hole to repair: most would be too old. */
     private static final int LONGEST_HOLE = 64;
 
+    private static final SpeakMessage[] MESSAGES = SpeakMessage.values();
+
     private final NodeContext context;
     private final Env env;
     private final Catalog catalog;
@@ -53,12 +56,13 @@ final class Speakers implements Guests {
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
+    private final FrameBuffer frame = new FrameBuffer();
     private int checking;
     private long sweepAtNs;
 
     /** Forwards a frame if its speaker may be heard, and says whether it did. */
     interface Gate {
-        boolean admit(long room, String speaker, Frame frame);
+        boolean admit(long room, String speaker, FrameBuffer frame);
     }
 
     Speakers(NodeContext context, Mesh mesh, Gate gate) {
@@ -110,7 +114,7 @@ final class Speakers implements Guests {
             return;
         }
         connection.heardNs = now;
-        switch (in.choice(SpeakMessage.values())) {
+        switch (in.choice(MESSAGES)) {
             case FRAMES -> onFrames(connection, in, now);
             case CLOCK -> connection.clock.onAnswer(in.u64(), in.varint(), now);
             case PING -> {
@@ -178,7 +182,7 @@ final class Speakers implements Guests {
             return;
         }
         while (in.remaining() > 0) {
-            Frame frame = Frame.read(in, connection.clock, now);
+            frame.read(in, connection.clock, now);
             if (frame.sequence() > Frame.MAX_SEQUENCE) {
                 throw new MalformedException("a sequence is over 2^53");
             }

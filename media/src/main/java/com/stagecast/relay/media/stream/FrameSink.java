@@ -1,8 +1,8 @@
 package com.stagecast.relay.media.stream;
 
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 
-/** Takes frames as they arrive: young enough, but perhaps twice and in any order. */
+/** Takes frames as they arrive: young enough, but perhaps twice and in any order. The buffer is only lent. */
 public interface FrameSink {
-    void onFrame(long room, Frame frame);
+    void onFrame(long room, FrameBuffer frame);
 }

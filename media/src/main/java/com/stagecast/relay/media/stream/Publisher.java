@@ -5,7 +5,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -92,7 +92,7 @@ public final class Publisher {
     }
 
     public void onMessage(Link from, Reader in) {
-        if (in.choice(StreamMessage.values()) != StreamMessage.SUBSCRIBE) {
+        if (StreamMessage.read(in) != StreamMessage.SUBSCRIBE) {
             throw new MalformedException("only subscriptions travel upstream");
         }
         long now = env.nowNs();
@@ -110,7 +110,7 @@ public final class Publisher {
     }
 
     /** Queues a frame for the room's subscribers. It leaves with the next tick. */
-    public void publish(long room, Frame frame) {
+    public void publish(long room, FrameBuffer frame) {
         List<Lease> leases = leasesByRoom.get(room);
         if (leases == null) {
             return;
@@ -139,7 +139,8 @@ public final class Publisher {
             sweep(now);
         }
         if (now >= flushAtNs) {
-            for (Outlet outlet : unsent) {
+            for (int i = 0; i < unsent.size(); i++) {
+                Outlet outlet = unsent.get(i);
                 flush(outlet, now);
                 outlet.waiting = false;
             }

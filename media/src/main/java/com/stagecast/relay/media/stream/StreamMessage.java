@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** The messages of {@link Topic#STREAM}. Each is a run of its items, up to the end of the datagram. */
@@ -13,6 +14,12 @@ enum StreamMessage {
     PULSE;
 
     static final int HEADER_BYTES = 2;
+
+    private static final StreamMessage[] ALL = values();
+
+    static StreamMessage read(Reader in) {
+        return in.choice(ALL);
+    }
 
     Writer start(Writer out) {
         return out.clear().choice(Topic.STREAM).choice(this);

@@ -7,7 +7,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -40,6 +40,7 @@ public final class Subscriber {
     private final LongSet unasked = new LongLinkedOpenHashSet();
     private final LongSet unconfirmed = new LongLinkedOpenHashSet();
     private final Map<Link, SourceHealth> sources = new HashMap<>();
+    private final FrameBuffer frame = new FrameBuffer();
     private final Counter framesReceived;
     private final Counter expired;
     private long linkStates;
@@ -95,7 +96,7 @@ public final class Subscriber {
 
     public void onMessage(Link from, Reader in) {
         SourceHealth health = sources.computeIfAbsent(from, _ -> new SourceHealth());
-        switch (in.choice(StreamMessage.values())) {
+        switch (StreamMessage.read(in)) {
             case FRAMES -> onFrames(from, health, in);
             case PULSE -> health.onPulse(in, env.nowNs());
             case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
@@ -126,7 +127,7 @@ public final class Subscriber {
         long now = env.nowNs();
         while (in.remaining() > 0) {
             long room = in.varint();
-            Frame frame = Frame.read(in, from.clock(), now);
+            frame.read(in, from.clock(), now);
             framesReceived.increment();
             if (frame.isTooOld(now)) {
                 expired.increment();

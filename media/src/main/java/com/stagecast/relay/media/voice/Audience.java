@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,17 +41,31 @@ final class Audience {
         this.broadcast = broadcast;
     }
 
+    void offer(FrameBuffer frame, long nowNs) {
+        if (merge.offer(frame, nowNs)) {
+            passOn(frame, nowNs);
+        }
+        release(nowNs);
+    }
+
     /** Passes on the frames whose turn has come. */
     void release(long nowNs) {
         for (Frame frame = merge.poll(nowNs); frame != null; frame = merge.poll(nowNs)) {
-            broadcast.onFrame(frame, nowNs);
-            // Backwards, since a watcher may close itself.
-            for (int i = watchers.size() - 1; i >= 0; i = Math.min(i, watchers.size()) - 1) {
-                watchers.get(i).onFrame(frame);
-            }
+            passOn(new FrameBuffer().set(frame), nowNs);
         }
         if (merge.dueNs() != Long.MAX_VALUE) {
             broadcast.onFramesHeld(nowNs);
+        }
+    }
+
+    private void passOn(FrameBuffer frame, long nowNs) {
+        broadcast.onFrame(frame, nowNs);
+        if (!watchers.isEmpty()) {
+            Frame lasting = frame.toFrame();
+            // Backwards, since a watcher may close itself.
+            for (int i = watchers.size() - 1; i >= 0; i = Math.min(i, watchers.size()) - 1) {
+                watchers.get(i).onFrame(lasting);
+            }
         }
     }
 }

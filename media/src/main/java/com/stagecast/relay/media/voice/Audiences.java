@@ -5,7 +5,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -102,14 +102,13 @@ final class Audiences {
         return Math.min(dueNs, feed.onTick());
     }
 
-    private void onFrame(long room, Frame frame) {
+    private void onFrame(long room, FrameBuffer frame) {
         frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
         if (audience != null) {
             long nowNs = env.nowNs();
             audience.fedNs = nowNs;
-            audience.merge.offer(frame, nowNs);
-            audience.release(nowNs);
+            audience.offer(frame, nowNs);
             wake(audience, Math.min(audience.merge.dueNs(), audience.broadcast.soonestDueNs(nowNs)));
         }
     }

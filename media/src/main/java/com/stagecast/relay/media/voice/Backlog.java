@@ -3,58 +3,83 @@ package com.stagecast.relay.media.voice;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.Frame;
-import java.util.ArrayList;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** A room's merged frames that are still in time. Each has an index, which counts up without holes. */
 final class Backlog {
-    private final List<Frame> frames = new ArrayList<>();
+    /** Its length is a power of two, and its buffers are used again. */
+    private FrameBuffer[] ring = {new FrameBuffer()};
+
+    private long start;
     private long end;
     private Mark beforeFirst = Mark.NONE;
 
-    void add(Frame frame, long nowNs) {
+    void add(FrameBuffer frame, long nowNs) {
         if (end == 0) {
             beforeFirst = Mark.before(frame); // which a listener's last server may still deliver
         }
-        frames.add(frame);
-        end++;
+        if (end - start == ring.length) {
+            grow();
+        }
+        get(end++).set(frame);
         expire(nowNs);
     }
 
     void expire(long nowNs) {
-        while (!frames.isEmpty() && (frames.getFirst().isTooOld(nowNs) || frames.size() > Sequencer.MAX_WAITING)) {
-            frames.removeFirst();
+        while (start < end && (get(start).isTooOld(nowNs) || end - start > Sequencer.MAX_WAITING)) {
+            start++;
             beforeFirst = Mark.NONE;
         }
     }
 
     long start() {
-        return end - frames.size();
+        return start;
     }
 
     long end() {
         return end;
     }
 
-    Frame get(long index) {
-        return frames.get((int) (index - start()));
+    /** Good until the next {@link #add}. */
+    FrameBuffer get(long index) {
+        return ring[(int) index & (ring.length - 1)];
     }
 
     /** The frame before an index, or {@link Mark#NONE} if that is too old to wait for. */
     Mark before(long index) {
-        return index > start() ? Mark.of(get(index - 1)) : beforeFirst;
+        return new Mark(grantBefore(index), sequenceBefore(index));
+    }
+
+    long grantBefore(long index) {
+        return index > start ? get(index - 1).grant() : beforeFirst.grant();
+    }
+
+    long sequenceBefore(long index) {
+        return index > start ? get(index - 1).sequence() : beforeFirst.sequence();
     }
 
     /** The index of the first frame after a mark. */
     long after(Mark mark) {
         long index = end;
-        while (index > start() && get(index - 1).isAfter(mark.grant(), mark.sequence())) {
+        while (index > start && get(index - 1).isAfter(mark.grant(), mark.sequence())) {
             index--;
         }
         return index;
     }
 
     List<Frame> frames() {
-        return List.copyOf(frames);
+        return LongStream.range(start, end)
+                .mapToObj(index -> get(index).toFrame())
+                .toList();
+    }
+
+    private void grow() {
+        FrameBuffer[] longer = new FrameBuffer[2 * ring.length];
+        for (long index = start; index < start + longer.length; index++) {
+            longer[(int) index & (longer.length - 1)] = index < end ? get(index) : new FrameBuffer();
+        }
+        ring = longer;
     }
 }

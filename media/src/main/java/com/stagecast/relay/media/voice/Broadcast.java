@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +93,7 @@ final class Broadcast {
         }
     }
 
-    void onFrame(Frame frame, long nowNs) {
+    void onFrame(FrameBuffer frame, long nowNs) {
         boolean onset = nowNs - frameDueNs >= ONSET_AFTER_NS;
         frameNs = Math.clamp(frame.durationUs() * 1000L, USUAL_FRAME_NS, LONGEST_FRAME_NS);
         frameDueNs = nowNs + frameNs;
@@ -153,27 +154,28 @@ final class Broadcast {
         long end = backlog.end();
         if (wave.kind == Wave.Kind.STANDING_BY) {
             long newest = Math.max(backlog.start(), end - 1);
-            send(wave.seats, head(0, backlog.before(newest), nowNs), newest, end);
+            writeHead(0, newest, true, nowNs);
+            send(wave, newest, end);
             return;
         }
         long promiseNs = promiseNs(nowNs);
         wave.dueNs = nowNs + promiseNs;
         long from = Math.max(wave.next, backlog.start());
-        Mark previous = backlog.before(from);
+        boolean chained = true;
         boolean late = from < end && nowNs - backlog.get(from).captureNs() > LATE_NS && fanOut.isBehind(nowNs);
         if (late) {
             // One full datagram is all there is time for, and the newest frames are the ones that can still be played.
             long kept = firstThatFits(from, end);
-            previous = kept == from ? previous : Mark.NONE;
+            chained = kept == from;
             fanOut.skipped.add((kept - from) * wave.seats.size());
             from = kept;
         } else if (wave.kind == Wave.Kind.REPEATING && !isLull(nowNs)) {
             from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
-            previous = backlog.before(from);
         }
         boolean strict = bundling.isForced() && !late && wave.kind == Wave.Kind.PLAYING;
         long to = strict ? Math.min(end, from + bundling.frames()) : end;
-        wave.next = send(wave.seats, head(promiseNs, previous, nowNs), from, to);
+        writeHead(promiseNs, from, chained, nowNs);
+        wave.next = send(wave, from, to);
         if (wave.next < end) {
             fanOut.enqueue(wave, nowNs);
         }
@@ -193,8 +195,8 @@ final class Broadcast {
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
-            Mark previous = next == backlog.start() ? Mark.NONE : backlog.before(next);
-            next = send(List.of(seat), head(promiseNs, previous, nowNs), next, to);
+            writeHead(promiseNs, next, next != backlog.start(), nowNs);
+            next = fanOut.send(fanOut.only(seat), 1, roomKey, backlog, next, to);
             datagrams++;
         } while (next < to);
         return datagrams;
@@ -204,20 +206,27 @@ final class Broadcast {
         return backlog.before(backlog.end());
     }
 
-    private long send(List<RemoteSeat> seats, AudioHead head, long from, long to) {
-        return fanOut.send(seats, roomKey, head, backlog, from, to);
+    private long send(Wave wave, long from, long to) {
+        return fanOut.send(wave.recipients, wave.seats.size(), roomKey, backlog, from, to);
     }
 
-    private AudioHead head(long promiseNs, Mark previous, long nowNs) {
-        int nextMs = promiseNs == 0 ? 0 : ms(promiseNs + fanOut.lagNs(nowNs));
-        return new AudioHead(feedAlive, fanOut.isBusy(nowNs), nextMs, ms(holdNs()), previous);
+    /** If the frames from {@code from} on are chained, a listener waits for the one before them. */
+    private void writeHead(long promiseNs, long from, boolean chained, long nowNs) {
+        AudioHead.write(
+                fanOut.startBody(),
+                feedAlive,
+                fanOut.isBusy(nowNs),
+                promiseNs == 0 ? 0 : ms(promiseNs + fanOut.lagNs(nowNs)),
+                ms(holdNs()),
+                chained ? backlog.grantBefore(from) : Mark.NONE.grant(),
+                chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
     }
 
     /** The first of the frames up to {@code to} that fit one datagram together. The last one always does. */
     private long firstThatFits(long from, long to) {
         int bytes = 0;
         for (long index = to - 1; index >= from; index--) {
-            bytes += backlog.get(index).payload().length + FRAME_HEADER_BYTES;
+            bytes += backlog.get(index).payloadBytes() + FRAME_HEADER_BYTES;
             if (bytes > Frame.MAX_PAYLOAD_BYTES) {
                 return Math.min(index + 1, to - 1);
             }

@@ -1,14 +1,11 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
-import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 
 /** Sends the waves that are due, a slice at a time. Each wave is queued at most once, which bounds the queues. */
@@ -35,11 +32,7 @@ final class FanOut {
     private final Counter deliveries;
     private final Counter datagrams;
     private final Counter beacons;
-    private final Address[] peers = new Address[Wave.CAPACITY];
-
-    @SuppressWarnings("unused") // keeps the compiler from dropping the loads that fetch the addresses
-    private int touched;
-
+    private final Recipients single = new Recipients();
     private long stampUs;
     private long lagNs;
     private long lagAtNs;
@@ -99,13 +92,22 @@ final class FanOut {
         return isBehind(nowNs) || bundling.isExhausted() || congestion.isCongested(nowNs);
     }
 
+    /** Starts the body of the next {@link #send}, whose head the caller writes. */
+    Writer startBody() {
+        return body.clear();
+    }
+
+    /** Good until the next call. */
+    Recipients only(RemoteSeat seat) {
+        return single.set(0, seat);
+    }
+
     /**
-     * Sends each seat one datagram with as many of the frames from {@code from} up to {@code to} as fit.
+     * Sends each recipient one datagram with as many of the frames from {@code from} up to {@code to} as fit.
      *
      * @return the index of the first frame that was left out
      */
-    long send(List<RemoteSeat> seats, byte[] roomKey, AudioHead head, Backlog backlog, long from, long to) {
-        head.write(body.clear());
+    long send(Recipients recipients, int count, byte[] roomKey, Backlog backlog, long from, long to) {
         long next = from;
         for (; next < to; next++) {
             int length = body.length();
@@ -116,20 +118,10 @@ final class FanOut {
             }
         }
         stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
-        int length = cipher.seal(roomKey, stampUs, body);
-        // A seat has left the cache since its last turn. In a loop this short, the misses of many seats overlap.
-        for (int i = 0; i < seats.size(); i++) {
-            Address peer = seats.get(i).session.peer();
-            peers[i] = peer;
-            touched += peer.port();
-        }
-        for (int i = 0; i < seats.size(); i++) {
-            RemoteSeat seat = seats.get(i);
-            env.send(peers[i], cipher.copyFor(seat.session.id(), seat.tagHigh, seat.tagLow), length);
-        }
-        deliveries.add((next - from) * seats.size());
-        congestion.onSent((next - from) * seats.size());
-        (next == from ? beacons : datagrams).add(seats.size());
+        recipients.send(count, env, cipher, cipher.seal(roomKey, stampUs, body));
+        deliveries.add((next - from) * count);
+        congestion.onSent((next - from) * count);
+        (next == from ? beacons : datagrams).add(count);
         return next;
     }
 }

@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -32,18 +33,25 @@ final class LaneMerge {
         holes = counters.get("holes_in_both_lanes_total");
     }
 
-    void offer(Frame frame, long nowNs) {
+    /** Says whether the frame's turn has come. If it has to wait, a copy is kept for {@link #poll}. */
+    boolean offer(FrameBuffer frame, long nowNs) {
+        Sequencer.Verdict passed = sequencer.pass(frame);
         long untilNs = Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
-        Counter outcome = switch (sequencer.offer(frame, Mark.before(frame), untilNs)) {
-            case TAKEN -> frame.lane() == Lane.A ? firstOnA : firstOnB;
-            case COPY -> copies;
-            case FENCED -> fenced;
-        };
+        Counter outcome =
+                switch (passed != null ? passed : sequencer.offer(frame.toFrame(), Mark.before(frame), untilNs)) {
+                    case TAKEN -> frame.lane() == Lane.A ? firstOnA : firstOnB;
+                    case COPY -> copies;
+                    case FENCED -> fenced;
+                };
         outcome.increment();
+        return passed == Sequencer.Verdict.TAKEN;
     }
 
     @Nullable
     Frame poll(long nowNs) {
+        if (!sequencer.isReady(nowNs)) {
+            return null;
+        }
         Mark last = sequencer.mark();
         Frame frame = sequencer.poll(nowNs);
         if (frame != null && !last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {

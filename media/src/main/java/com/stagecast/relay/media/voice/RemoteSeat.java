@@ -197,6 +197,9 @@ final class RemoteSeat extends Seat {
     private void onNewAddress(Address from, Request request) {
         if (request instanceof Request.Proof(long nonce) && nonce == challenge && from.equals(challenged)) {
             session.moveTo(from);
+            if (wave != null) {
+                wave.refresh(this);
+            }
             challenged = null;
             server.env.counters().get("address_changes_total").increment();
             return;

@@ -19,6 +19,9 @@ final class Wave {
 
     final List<RemoteSeat> seats = new ArrayList<>();
 
+    /** In the order of the seats. */
+    final Recipients recipients = new Recipients();
+
     /** The index in the backlog of the first frame that it has not been sent. */
     long next;
 
@@ -47,6 +50,12 @@ final class Wave {
         seat.wave = this;
         seat.indexInWave = seats.size();
         seats.add(seat);
+        refresh(seat);
+    }
+
+    /** Takes note of a seat's address. */
+    void refresh(RemoteSeat seat) {
+        recipients.set(seat.indexInWave, seat);
     }
 
     void remove(RemoteSeat seat) {
@@ -54,6 +63,7 @@ final class Wave {
         if (last != seat) {
             seats.set(seat.indexInWave, last);
             last.indexInWave = seat.indexInWave;
+            refresh(last);
         }
         seat.wave = null;
     }

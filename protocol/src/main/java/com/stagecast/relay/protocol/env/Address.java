@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 
 /** A UDP address: the two halves of an IPv6 address, with IPv4 mapped into it, and a port. */
 public record Address(long high, long low, int port) {
-    private static final long IPV4_PREFIX = 0xffffL << 32;
+    /** What {@code low} has above an IPv4 address. */
+    public static final long IPV4_PREFIX = 0xffffL << 32;
 
     public static Address ipv4(int ip, int port) {
         return new Address(0, IPV4_PREFIX | Integer.toUnsignedLong(ip), port);

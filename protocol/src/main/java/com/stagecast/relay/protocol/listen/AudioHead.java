@@ -21,9 +21,14 @@ public record AudioHead(boolean feedAlive, boolean busy, int nextMs, int holdMs,
     private static final int MOST_MS = 400;
 
     public void write(Writer out) {
-        previous.write(out.u8((feedAlive ? FEED_ALIVE : 0) | (busy ? BUSY : 0))
-                .varint(nextMs)
-                .varint(holdMs));
+        write(out, feedAlive, busy, nextMs, holdMs, previous.grant(), previous.sequence());
+    }
+
+    /** Writes a head without making one. */
+    public static void write(
+            Writer out, boolean feedAlive, boolean busy, int nextMs, int holdMs, long grant, long sequence) {
+        out.u8((feedAlive ? FEED_ALIVE : 0) | (busy ? BUSY : 0)).varint(nextMs).varint(holdMs);
+        out.varint(grant).varint(sequence);
     }
 
     public static AudioHead read(Reader in) {

@@ -1,6 +1,6 @@
 package com.stagecast.relay.protocol.listen;
 
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -12,12 +12,12 @@ public record Mark(long grant, long sequence) {
     /** After every frame. */
     public static final Mark LAST = new Mark(Long.MAX_VALUE, Long.MAX_VALUE);
 
-    public static Mark of(Frame frame) {
+    public static Mark of(FrameHead frame) {
         return new Mark(frame.grant(), frame.sequence());
     }
 
     /** The frame that was spoken just before this one, or {@link #NONE} if it starts a take. */
-    public static Mark before(Frame frame) {
+    public static Mark before(FrameHead frame) {
         return frame.startsTake() || frame.sequence() == 0 ? NONE : new Mark(frame.grant(), frame.sequence() - 1);
     }
 

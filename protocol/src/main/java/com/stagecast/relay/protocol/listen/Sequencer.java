@@ -1,6 +1,7 @@
 package com.stagecast.relay.protocol.listen;
 
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ public final class Sequencer {
     public static final int MAX_WAITING = 256;
 
     private final List<Waiting> waiting = new ArrayList<>(1); // in order
-    private Mark mark = Mark.NONE;
+    private long markGrant;
+    private long markSequence;
     private long epochA;
     private long epochB;
 
@@ -32,14 +34,10 @@ public final class Sequencer {
 
     /** Takes a frame that is to wait for {@code previous} until the given time. Poll until null afterwards. */
     public Verdict offer(Frame frame, Mark previous, long untilNs) {
-        if (isFenced(frame)) {
+        if (!admit(frame)) {
             return Verdict.FENCED;
         }
-        if (frame.lane() == Lane.A) {
-            epochA = frame.brokerEpoch();
-        } else {
-            epochB = frame.brokerEpoch();
-        }
+        Mark mark = mark();
         Mark place = Mark.of(frame);
         int at = waiting.size();
         while (at > 0 && waiting.get(at - 1).place.isAfter(place)) {
@@ -55,11 +53,30 @@ public final class Sequencer {
         return Verdict.TAKEN;
     }
 
+    /**
+     * Settles a frame that need not wait for the one spoken before it, and keeps nothing. If it is taken, its turn has
+     * come. Null means that it must be offered.
+     */
+    public @Nullable Verdict pass(FrameHead frame) {
+        boolean followsHole = !frame.startsTake() && frame.isAfter(markGrant, markSequence + 1);
+        if (followsHole || !waiting.isEmpty()) {
+            return null;
+        }
+        if (!admit(frame)) {
+            return Verdict.FENCED;
+        }
+        if (!frame.isAfter(markGrant, markSequence)) {
+            return Verdict.COPY;
+        }
+        moveMark(frame);
+        return Verdict.TAKEN;
+    }
+
     /** Whether a waiting frame's turn has come. */
     public boolean isReady(long nowNs) {
         return !waiting.isEmpty()
-                && (!waiting.get(0).previous.isAfter(mark)
-                        || mark.equals(Mark.NONE)
+                && (!waiting.get(0).previous.isAfter(mark())
+                        || mark().equals(Mark.NONE)
                         || waiting.size() > MAX_WAITING
                         || nowNs >= dueNs());
     }
@@ -69,7 +86,7 @@ public final class Sequencer {
         while (isReady(nowNs)) {
             Waiting next = waiting.remove(0);
             if (!isFenced(next.frame)) {
-                mark = next.place;
+                moveMark(next.frame);
                 return next.frame;
             }
         }
@@ -87,7 +104,7 @@ public final class Sequencer {
 
     /** The last frame that was let through. */
     public Mark mark() {
-        return mark;
+        return new Mark(markGrant, markSequence);
     }
 
     /** The frame behind the last hole, or null if nothing waits. */
@@ -105,7 +122,25 @@ public final class Sequencer {
         waiting.clear();
     }
 
-    private boolean isFenced(Frame frame) {
-        return frame.grant() < mark.grant() || frame.brokerEpoch() < (frame.lane() == Lane.A ? epochA : epochB);
+    private void moveMark(FrameHead frame) {
+        markGrant = frame.grant();
+        markSequence = frame.sequence();
+    }
+
+    /** Says whether a frame is unfenced, and if so lets it fence its broker's predecessors. */
+    private boolean admit(FrameHead frame) {
+        if (isFenced(frame)) {
+            return false;
+        }
+        if (frame.lane() == Lane.A) {
+            epochA = frame.brokerEpoch();
+        } else {
+            epochB = frame.brokerEpoch();
+        }
+        return true;
+    }
+
+    private boolean isFenced(FrameHead frame) {
+        return frame.grant() < markGrant || frame.brokerEpoch() < (frame.lane() == Lane.A ? epochA : epochB);
     }
 }

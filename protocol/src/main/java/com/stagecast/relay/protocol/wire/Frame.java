@@ -22,7 +22,8 @@ public record Frame(
         long captureNs,
         Lane lane,
         long brokerEpoch,
-        byte[] payload) {
+        byte[] payload)
+        implements FrameHead {
 
     /** Leaves room in one datagram for the longest headers of any hop. */
     public static final int MAX_PAYLOAD_BYTES = 1100;
@@ -32,9 +33,6 @@ public record Frame(
 
     /** Keeps sequences exact in languages whose numbers are doubles. */
     public static final long MAX_SEQUENCE = 1L << 53;
-
-    private static final int LANE_B = 1;
-    private static final int STARTS_TAKE = 2;
 
     /** Refuses, by name, a packet that no frame can carry. Nothing is ever cut to fit. */
     public static void checkFits(byte[] payload, int durationUs) {
@@ -48,47 +46,17 @@ public record Frame(
         }
     }
 
-    /** Whether this frame comes after the given place in the room's order. */
-    public boolean isAfter(long otherGrant, long otherSequence) {
-        return grant > otherGrant || (grant == otherGrant && sequence > otherSequence);
-    }
-
-    public boolean isTooOld(long nowNs) {
-        return nowNs - captureNs >= Timing.MAX_AGE_NS;
-    }
-
     /** This frame as a broker passes it on. */
     public Frame via(Lane brokerLane, long epoch) {
         return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, brokerLane, epoch, payload);
     }
 
     public void write(Writer out) {
-        out.u8((lane == Lane.B ? LANE_B : 0) | (startsTake ? STARTS_TAKE : 0))
-                .varint(grant)
-                .varint(sequence)
-                .varint(mediaUs)
-                .varint(durationUs)
-                .varint(Math.max(0, captureNs / 1000))
-                .varint(brokerEpoch)
-                .bytes(payload);
+        FrameBuffer.writeHead(this, out).bytes(payload);
     }
 
-    /** Reads a frame and restates its capture time. While the sender's clock is unknown, the frame is too old. */
+    /** See {@link FrameBuffer#read}. */
     public static Frame read(Reader in, PeerClock sender, long nowNs) {
-        int flags = in.u8();
-        Frame frame = new Frame(
-                in.varint(),
-                in.varint(),
-                (flags & STARTS_TAKE) != 0,
-                in.varint(),
-                in.count(),
-                sender.earliestLocalNs(in.varint(), nowNs),
-                (flags & LANE_B) != 0 ? Lane.B : Lane.A,
-                in.varint(),
-                in.bytes());
-        if (frame.payload.length > MAX_PAYLOAD_BYTES || frame.durationUs > MAX_DURATION_US) {
-            throw new MalformedException("a frame is too large or too long");
-        }
-        return frame;
+        return FrameBuffer.readOnce(in, sender, nowNs);
     }
 }

@@ -7,7 +7,9 @@ import com.stagecast.relay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
@@ -59,6 +61,39 @@ class SequencerTest {
         offer(frame(1, 2, Lane.A, 2), 0);
 
         assertThat(released).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void passesAFrameStraightThroughOnlyWhenOfferingItWouldComeToTheSame() {
+        Random random = new Random(1);
+        Sequencer shortcut = new Sequencer();
+        int passed = 0;
+        for (long step = 0; step < 20_000; step++) {
+            long nowNs = step * HOLD_NS / 4;
+            Frame frame = frame(
+                    1 + (step + random.nextInt(4)) / 500,
+                    step / 3 + random.nextInt(3),
+                    Lane.values()[random.nextInt(2)],
+                    (step + random.nextInt(8)) / 300);
+            List<Frame> expected = new ArrayList<>();
+            List<Frame> actual = new ArrayList<>();
+            Sequencer.Verdict verdict = shortcut.pass(frame);
+            if (verdict == Sequencer.Verdict.TAKEN) {
+                actual.add(frame);
+                passed++;
+            } else if (verdict == null) {
+                verdict = shortcut.offer(frame, Mark.before(frame), nowNs + HOLD_NS);
+            }
+            assertThat(verdict).isEqualTo(sequencer.offer(frame, Mark.before(frame), nowNs + HOLD_NS));
+            Stream.generate(() -> sequencer.poll(nowNs))
+                    .takeWhile(Objects::nonNull)
+                    .forEach(expected::add);
+            Stream.generate(() -> shortcut.poll(nowNs))
+                    .takeWhile(Objects::nonNull)
+                    .forEach(actual::add);
+            assertThat(actual).isEqualTo(expected);
+        }
+        assertThat(passed).isGreaterThan(1000);
     }
 
     private Sequencer.Verdict offer(Frame frame, long nowNs) {

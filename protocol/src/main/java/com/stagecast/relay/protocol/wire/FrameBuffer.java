@@ -1,0 +1,149 @@
+package com.stagecast.relay.protocol.wire;
+
+import com.stagecast.relay.protocol.time.PeerClock;
+import java.util.Arrays;
+
+/**
+ * Room for one frame after another, so that a server relays them without allocating. Whoever is lent one must not keep
+ * it: {@link #toFrame} makes a frame that lasts.
+ */
+public final class FrameBuffer implements FrameHead {
+    private static final int LANE_B = 1;
+    private static final int STARTS_TAKE = 2;
+    private static final byte[] EMPTY = {};
+
+    private long grant;
+    private long sequence;
+    private boolean startsTake;
+    private long mediaUs;
+    private int durationUs;
+    private long captureNs;
+    private Lane lane = Lane.A;
+    private long brokerEpoch;
+    private byte[] payload = EMPTY;
+    private int payloadBytes;
+
+    /** Reads a frame and restates its capture time. While the sender's clock is unknown, the frame is too old. */
+    public FrameBuffer read(Reader in, PeerClock sender, long nowNs) {
+        int flags = in.u8();
+        lane = (flags & LANE_B) != 0 ? Lane.B : Lane.A;
+        startsTake = (flags & STARTS_TAKE) != 0;
+        grant = in.varint();
+        sequence = in.varint();
+        mediaUs = in.varint();
+        durationUs = in.count();
+        captureNs = sender.earliestLocalNs(in.varint(), nowNs);
+        brokerEpoch = in.varint();
+        int length = in.count();
+        if (length > Frame.MAX_PAYLOAD_BYTES || durationUs > Frame.MAX_DURATION_US) {
+            throw new MalformedException("a frame is too large or too long");
+        }
+        return setPayload(in.array(), in.skip(length), length);
+    }
+
+    public FrameBuffer set(Frame frame) {
+        return setHead(frame).setPayload(frame.payload(), 0, frame.payload().length);
+    }
+
+    public FrameBuffer set(FrameBuffer other) {
+        return setHead(other).setPayload(other.payload, 0, other.payloadBytes);
+    }
+
+    /** Marks the frame as a broker passes it on. */
+    public FrameBuffer via(Lane brokerLane, long epoch) {
+        lane = brokerLane;
+        brokerEpoch = epoch;
+        return this;
+    }
+
+    public void write(Writer out) {
+        writeHead(this, out).varint(payloadBytes).raw(payload, 0, payloadBytes);
+    }
+
+    public Frame toFrame() {
+        return withPayload(Arrays.copyOf(payload, payloadBytes));
+    }
+
+    public int payloadBytes() {
+        return payloadBytes;
+    }
+
+    @Override
+    public long grant() {
+        return grant;
+    }
+
+    @Override
+    public long sequence() {
+        return sequence;
+    }
+
+    @Override
+    public boolean startsTake() {
+        return startsTake;
+    }
+
+    @Override
+    public long mediaUs() {
+        return mediaUs;
+    }
+
+    @Override
+    public int durationUs() {
+        return durationUs;
+    }
+
+    @Override
+    public long captureNs() {
+        return captureNs;
+    }
+
+    @Override
+    public Lane lane() {
+        return lane;
+    }
+
+    @Override
+    public long brokerEpoch() {
+        return brokerEpoch;
+    }
+
+    /** A buffer's first payload fits its array exactly, so a buffer that is used once can give the array away. */
+    static Frame readOnce(Reader in, PeerClock sender, long nowNs) {
+        FrameBuffer once = new FrameBuffer().read(in, sender, nowNs);
+        return once.withPayload(once.payload);
+    }
+
+    static Writer writeHead(FrameHead head, Writer out) {
+        return out.u8((head.lane() == Lane.B ? LANE_B : 0) | (head.startsTake() ? STARTS_TAKE : 0))
+                .varint(head.grant())
+                .varint(head.sequence())
+                .varint(head.mediaUs())
+                .varint(head.durationUs())
+                .varint(Math.max(0, head.captureNs() / 1000))
+                .varint(head.brokerEpoch());
+    }
+
+    private Frame withPayload(byte[] bytes) {
+        return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, lane, brokerEpoch, bytes);
+    }
+
+    private FrameBuffer setHead(FrameHead head) {
+        grant = head.grant();
+        sequence = head.sequence();
+        startsTake = head.startsTake();
+        mediaUs = head.mediaUs();
+        durationUs = head.durationUs();
+        captureNs = head.captureNs();
+        return via(head.lane(), head.brokerEpoch());
+    }
+
+    private FrameBuffer setPayload(byte[] source, int offset, int length) {
+        if (length > payload.length) {
+            payload = new byte[Math.max(length, 2 * payload.length)];
+        }
+        System.arraycopy(source, offset, payload, 0, length);
+        payloadBytes = length;
+        return this;
+    }
+}
