@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -42,6 +46,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +60,7 @@ final class Engine implements AutoCloseable {
     final Gate gate;
     final Applier applier;
     final Transport transport;
+    final HangUps hangUps = new HangUps();
     /** Completes with the first sign that this life cannot go on. */
     final CompletableFuture<Throwable> fault = new CompletableFuture<>();
 
@@ -81,10 +87,16 @@ final class Engine implements AutoCloseable {
                 parameters,
                 (builder, types) -> builder.withOption(ChannelOption.SO_REUSEADDR, true)
                         .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                        .intercept(hangUps)
                         .addService(Call.serve(Map.of(
-                                Call.STANDING, this::answerCensus,
-                                Call.SET_MEMBERS, this::setMembers,
-                                Call.BACKUP, _ -> backup.get()))));
+                                Call.STANDING,
+                                this::answerCensus,
+                                Call.VACANCY,
+                                this::answerIfLeaderless,
+                                Call.SET_MEMBERS,
+                                this::setMembers,
+                                Call.BACKUP,
+                                _ -> backup.get()))));
         Checkpoint checkpoint = new Checkpoint(gate, setup.impairment());
         transport = new Transport(parameters, checkpoint, setup.impairment(), directory.snapshots(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
@@ -151,6 +163,28 @@ final class Engine implements AutoCloseable {
                 ClientId.randomId(), server.getId(), setup.group().id(), 0, successor, TRANSFER_LIMIT_MS));
     }
 
+    /** How much longer a follower's leader must stay silent to count as lost. It is 0 once it does. */
+    long leaderLostInMs() {
+        RoleInfoProto role = info().getRoleInfoProto();
+        if (!role.hasFollowerInfo() || !gate.isCaughtUp()) {
+            return RatisSettings.ELECTION_MIN_MS;
+        }
+        long silentMs = role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
+        return hangUps.hasHungUp(info().getCurrentTerm()) ? 0 : Math.max(0, RatisSettings.ELECTION_MIN_MS - silentMs);
+    }
+
+    /** Starts an election with no pre-vote, as a leader that hands over would have it do, unless the term has moved on. */
+    void standForElection(long term) throws IOException {
+        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(Objects.requireNonNullElse(info().getLeaderId(), server.getId())
+                                .toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                                setup.group().id())))
+                .setLeaderLastEntry(TermIndex.valueOf(term, 0).toProto())
+                .build());
+    }
+
     Standing standing() throws IOException {
         TermIndex last = orSnapshot(log().getLastEntryTermIndex());
         long term = Math.max(info().getCurrentTerm(), gate.minimumTerm());
@@ -194,6 +228,12 @@ final class Engine implements AutoCloseable {
             setup.impairment().beforeExchange(new String(asker, UTF_8));
             return CompletableFuture.completedFuture(standing().toBytes());
         });
+    }
+
+    private CompletableFuture<byte[]> answerIfLeaderless(byte[] asker) {
+        return leaderLostInMs() == 0
+                ? answerCensus(asker)
+                : CompletableFuture.failedFuture(new IOException(setup.name() + " has not lost its leader"));
     }
 
     private CompletableFuture<byte[]> setMembers(byte[] request) {

@@ -38,7 +38,7 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** The standing of each member that answers. */
     public List<Standing> status() {
-        return new CensusTaker(caller, Impairment.NONE, members).ask(members, "", STATUS_LIMIT);
+        return new CensusTaker(caller, Impairment.NONE, members).ask(members, Call.STANDING, "", STATUS_LIMIT);
     }
 
     /** Makes the cluster file's members the group. Newcomers must be running, and first catch up. */
@@ -60,7 +60,7 @@ public final class GroupAdmin implements AutoCloseable {
                 .orElseThrow(() -> new IOException("no member of " + group.name() + " answers"))
                 .members();
         Standing leader = new CensusTaker(caller, Impairment.NONE, current)
-                .ask(current, "", STATUS_LIMIT).stream()
+                .ask(current, Call.STANDING, "", STATUS_LIMIT).stream()
                         .filter(Standing::leads)
                         .max(Comparator.comparingLong(Standing::term))
                         .orElseThrow(() -> new IOException(group.name() + " has no leader"));

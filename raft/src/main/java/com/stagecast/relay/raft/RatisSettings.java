@@ -13,8 +13,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we differ from Ratis's defaults, and why. */
 final class RatisSettings {
-    // A follower notices a dead leader within two timeouts, and a split vote costs a third: 1.8 s against a goal of 2.
-    private static final long ELECTION_MIN_MS = 400;
+    // Without Succession, a follower notices a dead leader within two timeouts, and a split vote costs a third: 1.8 s.
+    static final long ELECTION_MIN_MS = 400;
     private static final long ELECTION_MAX_MS = 600;
 
     private RatisSettings() {}

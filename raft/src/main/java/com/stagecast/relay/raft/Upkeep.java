@@ -44,8 +44,22 @@ final class Upkeep {
     /** Returns when the engine has a fault. */
     void run(GrpcTlsConfig tls) throws IOException, InterruptedException {
         try (Caller caller = new Caller(tls)) {
-            catchUp(new CensusTaker(caller, setup.impairment(), setup.seeds()));
+            CensusTaker census = new CensusTaker(caller, setup.impairment(), setup.seeds());
+            catchUp(census);
+            Thread succession = Thread.ofPlatform()
+                    .daemon()
+                    .name(setup.name() + "-log-succession")
+                    .start(new Succession(setup, engine, census));
+            try {
+                tend();
+            } finally {
+                succession.interrupt();
+                succession.join();
+            }
         }
+    }
+
+    private void tend() throws IOException, InterruptedException {
         while (pause(TICK_MS)) {
             compact();
             List<FollowerInfo> followers = engine.transport.followers();

@@ -12,6 +12,7 @@ import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -57,6 +59,8 @@ public final class DirectoryBench implements Callable<Integer> {
     private int serverCount = 40;
 
     private final Semaphore committed = new Semaphore(0);
+    private final AtomicLong lastCommitNs = new AtomicLong();
+    private final AtomicLong longestStallNs = new AtomicLong();
     private final Map<NodeConfig, Process> members = new LinkedHashMap<>();
     private final List<Server> servers = new ArrayList<>();
     private final List<String> participants = new ArrayList<>();
@@ -107,7 +111,7 @@ public final class DirectoryBench implements Callable<Integer> {
             MachineLoop loop = MachineLoop.bind(node.name(), server.bindOf(Role.VOICE));
             NodeContext context =
                     new NodeContext(loop, node, keys.identity(), keys.cellKey(), keys.coreKey(), file.seeds(), tokens);
-            servers.add(new Server(loop, loop.start(_ -> new Committing(context, committed::release))));
+            servers.add(new Server(loop, loop.start(_ -> new Committing(context, this::onCommitted))));
         }
         await("the directory did not start", () -> total("directory_available") == serverCount);
     }
@@ -127,6 +131,7 @@ public final class DirectoryBench implements Callable<Integer> {
             server.loop().post(() -> server.machine().join(share));
         }
         awaitCommits(listeners / 2);
+        longestStallNs.set(0);
         if (killsLeader) {
             requireNonNull(members.remove(leader)).destroyForcibly();
         }
@@ -139,12 +144,19 @@ public final class DirectoryBench implements Callable<Integer> {
         await("replaced seats were not given up", () -> total("directory_claims") == listeners);
         System.out.printf(
                 Locale.ROOT,
-                "round=%s seconds=%.2f commits_per_s=%.0f listed=%d%s%n",
+                "round=%s seconds=%.2f commits_per_s=%.0f stall_ms=%d listed=%d%s%n",
                 name,
                 seconds,
                 listeners / seconds,
+                longestStallNs.get() / Timing.MS,
                 listeners,
                 killsLeader ? "" : " log_entries=" + (metric(leader, "directory_entries_total") - entriesBefore));
+    }
+
+    private void onCommitted() {
+        long nowNs = System.nanoTime();
+        longestStallNs.accumulateAndGet(nowNs - lastCommitNs.getAndSet(nowNs), Math::max);
+        committed.release();
     }
 
     private void awaitCommits(int count) throws InterruptedException {

@@ -79,9 +79,14 @@ final class Desk {
         }
     }
 
-    private void onHeartbeat(Link server) {
+    void announce(Link server) {
         Tenure tenure = directory.tenure(server.node());
         send(server, new DirectoryMessage.Leading(tenure == null ? 0 : tenure.id()));
+    }
+
+    private void onHeartbeat(Link server) {
+        announce(server);
+        Tenure tenure = directory.tenure(server.node());
         List<Seat.At> oldest = tenure == null ? List.of() : tenure.replaced(1);
         if (tenure == null || oldest.isEmpty()) {
             oldestNotices.remove(server.node());

@@ -47,6 +47,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Map<String, Vitals> vitalsByServer = new HashMap<>();
     private final Map<String, List<At>> notices = new LinkedHashMap<>();
     private long roundAtNs;
+    private boolean leads;
 
     public RoomServer(NodeContext context, ReplicatedLog.Opener opener) {
         env = context.env();
@@ -90,6 +91,12 @@ public final class RoomServer implements Machine, CellRecords {
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());
             env.counters().get("directory_servers").set(directory.tenures().size());
+        }
+        if (log.isLeader() != leads) {
+            leads = !leads;
+            if (leads) {
+                mesh.links(Role.VOICE).forEach(desk::announce); // They resend at once, not after their next heartbeat.
+            }
         }
         if (!notices.isEmpty()) {
             sendNotices();

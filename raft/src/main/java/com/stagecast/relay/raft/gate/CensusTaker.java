@@ -35,7 +35,7 @@ public final class CensusTaker {
         Set<Member> targets = new LinkedHashSet<>(self.members());
         targets.addAll(lastHeardOf);
         targets.removeIf(member -> member.name().equals(self.name()));
-        Census census = new Census(self, ask(targets, self.name(), PATIENCE));
+        Census census = new Census(self, ask(targets, Call.STANDING, self.name(), PATIENCE));
         if (!census.others().isEmpty()) {
             lastHeardOf = census.members();
         }
@@ -43,19 +43,19 @@ public final class CensusTaker {
     }
 
     /** The answers that come in time, each from the member that was meant. */
-    public List<Standing> ask(Collection<Member> members, String asker, Duration limit) {
+    public List<Standing> ask(Collection<Member> members, Call call, String asker, Duration limit) {
         List<CompletableFuture<Optional<Standing>>> answers =
-                members.stream().map(member -> ask(member, asker, limit)).toList();
+                members.stream().map(member -> ask(member, call, asker, limit)).toList();
         return answers.stream().flatMap(answer -> answer.join().stream()).toList();
     }
 
-    private CompletableFuture<Optional<Standing>> ask(Member member, String asker, Duration limit) {
+    private CompletableFuture<Optional<Standing>> ask(Member member, Call call, String asker, Duration limit) {
         try {
             impairment.beforeExchange(member.name());
         } catch (IOException cut) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return caller.call(member, Call.STANDING, asker.getBytes(UTF_8), limit)
+        return caller.call(member, call, asker.getBytes(UTF_8), limit)
                 .thenApply(bytes ->
                         Optional.of(Standing.read(bytes)).filter(it -> it.name().equals(member.name())))
                 .exceptionally(silent -> Optional.empty());

@@ -18,6 +18,8 @@ import org.apache.ratis.util.JavaUtils;
 public enum Call {
     /** From the caller's name to the member's standing. */
     STANDING,
+    /** The same, but only a follower that has lost its leader answers. */
+    VACANCY,
     /** From a list of members to nothing, once they are the group. The leader alone answers. */
     SET_MEMBERS,
     /** From nothing to an archive of all that was acknowledged before the call. The leader alone answers. */
