@@ -27,7 +27,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "drill",
         description = "Play a scenario against a cluster, inject its faults, and judge what the listeners heard.",
-        subcommands = {PlanCommand.class, HostCommand.class, MergeCommand.class, FuzzCommand.class, RandomCommand.class
+        subcommands = {
+            PlanCommand.class,
+            HostCommand.class,
+            MergeCommand.class,
+            FuzzCommand.class,
+            RandomCommand.class,
+            SoakCommand.class
         },
         exitCodeListHeading = "Exit status:%n",
         exitCodeList = {
