@@ -2,6 +2,7 @@ package com.stagecast.relay.host;
 
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
@@ -95,6 +96,17 @@ public final class MachineLoop extends Loop implements Env {
         }
     }
 
+    /** Lets this thread go ahead of the compilers, the collector and handshakes where they share a core. */
+    public void putFirst() {
+        post(() -> {
+            boolean granted = Priority.AUDIO.take();
+            counters().get("loop_has_priority").set(granted ? 1 : 0);
+            if (!granted) {
+                LOG.warn("on a busy core, other threads may hold up audio: set LimitNICE=-15, or grant CAP_SYS_NICE");
+            }
+        });
+    }
+
     /** Where the socket is bound. */
     public Address address() {
         return main.address();
@@ -102,10 +114,14 @@ public final class MachineLoop extends Loop implements Env {
 
     /** Opens another socket, for another machine that shares this thread. Call it on the loop's thread. */
     public Port open(Address local) throws IOException {
+        return open(local, Sending.UDP);
+    }
+
+    public Port open(Address local, Sending sending) throws IOException {
         Socket socket = Socket.udp(local);
         socket.requestBuffers(BUFFER_BYTES);
         extraSockets.add(socket);
-        Port port = new Port(this, socket, Sending.UDP);
+        Port port = new Port(this, socket, sending);
         extrasByFd.put(socket.fd(), port);
         extras = extrasByFd.values().toArray(Port[]::new);
         return port;
@@ -141,7 +157,11 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public double load() {
-        return Math.max(super.load(), main.outlet().load());
+        double busiest = Math.max(super.load(), main.outlet().load());
+        for (Port port : extras) {
+            busiest = Math.max(busiest, port.outlet().load());
+        }
+        return busiest;
     }
 
     @Override

@@ -55,6 +55,11 @@ public final class HttpServer implements AutoCloseable {
         return new HttpServer(thread, bound.channel());
     }
 
+    /** Runs a task on the server's thread. */
+    public void execute(Runnable task) {
+        thread.execute(task);
+    }
+
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }

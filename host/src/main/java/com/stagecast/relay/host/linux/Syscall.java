@@ -37,7 +37,8 @@ public enum Syscall {
     EVENTFD2(290, 19),
     EPOLL_CREATE1(291, 20),
     RECVMMSG(299, 243),
-    SENDMMSG(307, 269);
+    SENDMMSG(307, 269),
+    SCHED_SETATTR(314, 274);
 
     public static final int MSG_DONTWAIT = 0x40;
     static final int CLOEXEC = 0x80000;

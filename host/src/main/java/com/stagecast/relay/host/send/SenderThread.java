@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
@@ -119,6 +120,7 @@ final class SenderThread {
     }
 
     private void run() {
+        Priority.AUDIO.take();
         try (outlet) {
             while (!stopped || sent < published) {
                 long first = sent;

@@ -16,8 +16,16 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
     private static final int MAX_AUTO_THREADS = 8;
 
     public Sending sending() {
+        return (xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface)).onThreads(threads());
+    }
+
+    /** A queue of an interface takes only one AF_XDP socket, and the native protocol has that. */
+    public Sending webRtcSending() {
+        return Sending.UDP.onThreads(threads());
+    }
+
+    private int threads() {
         int cores = Runtime.getRuntime().availableProcessors();
-        int threads = sendThreads == AUTO ? Math.min(cores, MAX_AUTO_THREADS) : sendThreads;
-        return (xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface)).onThreads(threads);
+        return sendThreads == AUTO ? Math.min(cores, MAX_AUTO_THREADS) : sendThreads;
     }
 }

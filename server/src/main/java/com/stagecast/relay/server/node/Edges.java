@@ -4,6 +4,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
 import com.stagecast.relay.edge.ingest.Ports;
+import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
 import com.stagecast.relay.media.voice.VoiceServer;
@@ -29,7 +30,9 @@ final class Edges {
                 .collect(Collectors.toMap(NodeConfig::name, node -> node.url(NodeConfig.Service.EDGE)));
         EdgeConfig edge = new EdgeConfig(bound, urls, settings.rtpFrom().isEmpty() ? null : settings.mayRtpComeFrom());
         Ports ports = number -> {
-            Port port = loop.open(bound.withPort(number));
+            Address local = bound.withPort(number);
+            boolean fansOut = local.equals(WebRtcPort.of(bound));
+            Port port = fansOut ? loop.open(local, config.tuning().webRtcSending()) : loop.open(local);
             return new Ports.Opened(port, port::start, port::close);
         };
         return LoopCalls.call(loop, () -> new Edge(context, voice, edge, ports));

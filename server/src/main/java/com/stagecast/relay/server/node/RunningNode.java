@@ -11,6 +11,7 @@ import com.stagecast.relay.host.Port;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.host.http.TlsFiles;
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
@@ -115,6 +116,9 @@ public final class RunningNode implements AutoCloseable {
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE ? config.tuning().sending() : Sending.UDP;
             MachineLoop loop = keep(MachineLoop.bind(label(role), config.bindOf(role), sending));
+            if (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER) {
+                loop.putFirst();
+            }
             switch (role) {
                 case BROKER -> run(role, loop, Broker::new);
                 case BRIDGE -> run(role, loop, Bridge::new);
@@ -145,7 +149,8 @@ public final class RunningNode implements AutoCloseable {
             keep(new DemoBackend(dir, credentials, routes));
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
-        keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters));
+        keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters))
+                .execute(Priority.MIXED::take);
     }
 
     private void startCanary(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
