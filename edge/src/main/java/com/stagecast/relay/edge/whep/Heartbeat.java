@@ -54,7 +54,7 @@ final class Heartbeat {
 
     void moved(OwnedCohort cohort) {
         Peer peer = peerOf(cohort);
-        if (peer != null) {
+        if (peer != null && peer.cohorts.contains(cohort)) {
             peer.moved.add(cohort);
         }
     }

@@ -26,13 +26,13 @@ final class OwnedCohort {
     private boolean standbyForgot;
     private long ageNs;
 
-    OwnedCohort(Env env, VoiceServer voice, Heartbeat heartbeat, long room, @Nullable Node standby) {
+    OwnedCohort(Env env, VoiceServer voice, SendQueue queue, Heartbeat heartbeat, long room, @Nullable Node standby) {
         this.env = env;
         this.voice = voice;
         this.heartbeat = heartbeat;
         this.standby = standby;
         Numbering numbering = standby == null ? Numbering.unshared() : Numbering.ofOwner();
-        stream = new Cohort(env, env.random().nextLong(), room, numbering);
+        stream = new Cohort(env, queue, env.random().nextLong(), room, numbering, () -> heartbeat.moved(this));
         watch = voice.local().watch(room, this::onFrame);
         heartbeat.add(this);
     }
@@ -83,7 +83,6 @@ final class OwnedCohort {
 
     private void onFrame(Frame frame) {
         ageNs = env.nowNs() - frame.captureNs();
-        stream.send(frame);
-        heartbeat.moved(this);
+        stream.offer(frame);
     }
 }

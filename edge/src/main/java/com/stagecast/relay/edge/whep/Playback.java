@@ -36,6 +36,7 @@ public final class Playback {
     private final Heartbeat heartbeat;
     private final Standby standby;
     private final JoinPace pace;
+    private final SendQueue queue = new SendQueue();
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> fillingByRoom = new Long2ObjectOpenHashMap<>();
@@ -49,7 +50,7 @@ public final class Playback {
         outbox = new Outbox(env, voice.mesh(), timers);
         pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
         heartbeat = new Heartbeat(voice.mesh(), self.name());
-        standby = new Standby(env, voice, port, self.seats());
+        standby = new Standby(env, voice, port, queue, self.seats());
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
@@ -64,7 +65,9 @@ public final class Playback {
     }
 
     public long onTick(long nowNs) {
-        return Math.min(heartbeat.onTick(nowNs), standby.onTick(nowNs));
+        long lookNs = standby.onTick(nowNs);
+        boolean more = queue.sendSlice();
+        return Math.min(heartbeat.onTick(nowNs), more ? nowNs : lookNs);
     }
 
     void remove(Player player, OwnedCohort cohort) {
@@ -80,12 +83,13 @@ public final class Playback {
 
     private OwnedCohort cohortFor(long room) {
         OwnedCohort cohort = fillingByRoom.get(room);
-        if (cohort != null && cohort.hasLiveStandby() && cohort.players.size() < PLAYERS_PER_COHORT) {
+        boolean full = cohort != null && cohort.players.size() >= PLAYERS_PER_COHORT;
+        if (cohort != null && cohort.hasLiveStandby() && !full) {
             return cohort;
         }
         Node peer = voice.peers().standby(room);
-        if (cohort == null || peer != null || cohort.standby != null) {
-            cohort = new OwnedCohort(env, voice, heartbeat, room, peer);
+        if (cohort == null || full || peer != null || cohort.standby != null) {
+            cohort = new OwnedCohort(env, voice, queue, heartbeat, room, peer);
             cohorts.put(cohort.stream.id, cohort);
             fillingByRoom.put(room, cohort);
         }

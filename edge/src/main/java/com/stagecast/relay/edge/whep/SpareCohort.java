@@ -35,12 +35,12 @@ final class SpareCohort {
         TAKEN_FOR_GOOD
     }
 
-    SpareCohort(Env env, VoiceServer voice, Link owner, long id, long room) {
+    SpareCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, long id, long room) {
         this.env = env;
         this.voice = voice;
         this.owner = owner;
         claim = env.random().nextLong();
-        stream = new Cohort(env, id, room, Numbering.ofStandby());
+        stream = new Cohort(env, queue, id, room, Numbering.ofStandby(), () -> {});
         watch = voice.local().watch(room, this::onFrame);
     }
 
@@ -72,7 +72,7 @@ final class SpareCohort {
             env.counters().get("whep_takeovers_total").increment();
             coveringSinceNs = nowNs;
             enter(State.COVERING);
-            voice.local().recent(stream.room).forEach(stream::send);
+            voice.local().recent(stream.room).forEach(stream::offer);
         } else if (state == State.COVERING && !suspected && stream.numbering.used() < Math.max(1, ownerIndex)) {
             // The owner is back in a silent room, where we have sent nothing.
             enter(State.WAITING);
@@ -101,12 +101,13 @@ final class SpareCohort {
 
     private void enter(State next) {
         state = next;
+        stream.forgetWaiting();
         wards.forEach(Ward::updatePatience);
     }
 
     private void onFrame(Frame frame) {
         if (isSending()) {
-            stream.send(frame);
+            stream.offer(frame);
         }
     }
 

@@ -28,13 +28,15 @@ final class Standby {
     final VoiceServer voice;
     final WebRtcPort port;
 
+    private final SendQueue queue;
     private final int capacity;
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<SpareCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, Long> beatNsByOwner = new HashMap<>();
     private long lookedNs;
 
-    Standby(Env env, VoiceServer voice, WebRtcPort port, int seats) {
+    Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue, int seats) {
+        this.queue = queue;
         this.env = env;
         this.voice = voice;
         this.port = port;
@@ -90,7 +92,7 @@ final class Standby {
             return false;
         }
         if (cohort == null) {
-            cohort = new SpareCohort(env, voice, owner, cohortId, room);
+            cohort = new SpareCohort(env, voice, queue, owner, cohortId, room);
             cohorts.put(cohortId, cohort);
             beatNsByOwner.putIfAbsent(owner.node(), env.nowNs());
         }
