@@ -1,6 +1,7 @@
 package com.stagecast.relay.api;
 
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
@@ -38,14 +39,8 @@ final class SoloRegistry implements AutoCloseable {
                 node("broker-b", Role.BROKER, "", Lane.B),
                 node("voice", Role.VOICE, "east", Lane.A));
         Provision keys = Provision.of(SigningKey.generate(new Random(2)), nodes.getFirst());
-        NodeContext context = new NodeContext(
-                loop,
-                nodes.getFirst(),
-                keys.identity(),
-                keys.cellKey(),
-                keys.coreKey(),
-                nodes,
-                new JwksTokens(minter.jwks()));
+        NodeContext context =
+                new NodeContext(loop, nodes.getFirst(), new Keyring(keys), nodes, new JwksTokens(minter.jwks()));
         Registry registry = loop.start(env -> new Registry(context, state -> new SoloLog(env, state)));
         server = ApiServer.start(context, registry, ANY_PORT, null);
     }

@@ -7,11 +7,22 @@ import com.stagecast.relay.protocol.secure.Identity;
 import java.util.List;
 
 /**
- * What a role is started with.
+ * What a role is started with. The keys may change while it runs, so ask for them at each use.
  *
- * @param cellKey a secret of this node's cell; empty outside cells
- * @param coreKey a secret of the registry and the brokers, which no cell has; empty on other nodes
  * @param seeds the nodes of the cluster file, this one among them
  */
-public record NodeContext(
-        Env env, Node self, Identity identity, byte[] cellKey, byte[] coreKey, List<Node> seeds, Tokens tokens) {}
+public record NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens) {
+    public Identity identity() {
+        return keys.identity();
+    }
+
+    /** A secret of this node's cell; empty outside cells. */
+    public byte[] cellKey() {
+        return keys.current().used().cellKey();
+    }
+
+    /** A secret of the registry and the brokers, which no cell has; empty on other nodes. */
+    public byte[] coreKey() {
+        return keys.current().used().coreKey();
+    }
+}

@@ -12,7 +12,12 @@ import com.stagecast.relay.protocol.wire.Writer;
 /** What one node is given of the cluster's secrets. All of it derives from the cluster key, which no node needs. */
 public record Provision(Identity identity, byte[] cellKey, byte[] coreKey) {
     public static Provision of(SigningKey clusterKey, Node node) {
-        SigningKey key = new SigningKey(derive(clusterKey, "node key", node.name()));
+        return of(clusterKey, node, 0);
+    }
+
+    /** For a node that has had this many keys revoked. */
+    public static Provision of(SigningKey clusterKey, Node node, int revocations) {
+        SigningKey key = nodeKey(clusterKey, node.name(), revocations);
         Certificate certificate =
                 Certificate.issue(clusterKey, node.name(), node.roles(), node.cell(), key.publicKey());
         boolean core = node.has(Role.BROKER) || node.has(Role.REGISTRY);
@@ -20,6 +25,15 @@ public record Provision(Identity identity, byte[] cellKey, byte[] coreKey) {
                 new Identity(key, certificate, new Trust(clusterKey.publicKey())),
                 node.has(Role.VOICE) ? derive(clusterKey, "cell key", node.cell()) : new byte[0],
                 core ? derive(clusterKey, "core key", "") : new byte[0]);
+    }
+
+    public static SigningKey nodeKey(SigningKey clusterKey, String node, int revocations) {
+        return new SigningKey(derive(clusterKey, "node key", revocations == 0 ? node : node + "#" + revocations));
+    }
+
+    /** The public half of the cluster key that this derives from. */
+    public byte[] clusterKey() {
+        return identity.trust().clusterKey();
     }
 
     private static byte[] derive(SigningKey clusterKey, String purpose, String name) {

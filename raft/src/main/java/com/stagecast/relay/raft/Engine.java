@@ -71,6 +71,7 @@ final class Engine implements AutoCloseable {
 
     Engine(
             Setup setup,
+            Gate gate,
             GrpcTlsConfig tls,
             DataDirectory directory,
             Replica replica,
@@ -79,7 +80,7 @@ final class Engine implements AutoCloseable {
             throws IOException {
         this.setup = setup;
         this.directory = directory;
-        gate = setup.tuning().gate().get();
+        this.gate = gate;
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, tls);

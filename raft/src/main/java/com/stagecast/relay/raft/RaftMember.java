@@ -1,12 +1,14 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.GrpcLog;
@@ -44,7 +46,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     private static final long RETRY_MS = 2000;
 
     private final Env env;
-    private final Identity identity;
+    private final Keyring keys;
     private final Setup setup;
     private final ExecutorService submitter;
     private final Proposals proposals;
@@ -62,7 +64,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory, Impairment impairment) {
         this(
                 context.env(),
-                context.identity(),
+                context.keys(),
                 new Setup(
                         Group.of(context.self(), role),
                         context.self().name(),
@@ -75,9 +77,9 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                         Setup.Tuning.STANDARD));
     }
 
-    RaftMember(Env env, Identity identity, Setup setup) {
+    RaftMember(Env env, Keyring keys, Setup setup) {
         this.env = env;
-        this.identity = identity;
+        this.keys = keys;
         this.setup = setup;
         submitter = Executors.newSingleThreadExecutor(thread("submit").factory());
         proposals = new Proposals(env, () -> running, submitter);
@@ -111,10 +113,17 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         ExitUtils.disableSystemExit();
         GrpcLog.silence();
         try {
-            GrpcTlsConfig tls = GroupTls.of(identity, setup.group());
             do {
                 try {
-                    live(state, tls);
+                    Gate gate = setup.tuning().gate().get();
+                    while (live(state, gate)) {
+                        LOG.info(
+                                "{} reconnects to {} under its new keys",
+                                setup.name(),
+                                setup.group().name());
+                        // The process has stayed up, so its disk has forgotten nothing, and it need not ask the others.
+                        gate = gate.isCaughtUp() ? gate : setup.tuning().gate().get();
+                    }
                 } catch (UnusableDataException | BindException e) {
                     throw e;
                 } catch (IOException | RuntimeException e) {
@@ -131,19 +140,24 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    private void live(Replica state, GrpcTlsConfig tls) throws IOException, InterruptedException {
+    /** Returns whether it ended because the keys have changed, which no connection that is open may outlive. */
+    private boolean live(Replica state, Gate gate) throws IOException, InterruptedException {
+        KeySet keysInForce = keys.current();
+        GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             repair(directory);
             requireFreePort();
-            try (Engine engine = new Engine(setup, tls, directory, state, proposals, () -> backup(state))) {
+            try (Engine engine = new Engine(setup, gate, tls, directory, state, proposals, () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {
-                    new Upkeep(setup, engine, state, directory).run(tls);
+                    new Upkeep(setup, engine, state, directory)
+                            .run(tls, () -> keys.current().equals(keysInForce));
                 }
-                if (closing.getCount() > 0) {
+                if (closing.getCount() > 0 && engine.fault.isDone()) {
                     throw new IOException(engine.fault.join());
                 }
+                return closing.getCount() > 0;
             } finally {
                 running = null;
                 setup.counters().get("log_caught_up").set(0);

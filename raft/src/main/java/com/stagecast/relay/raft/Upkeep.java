@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.slf4j.Logger;
@@ -41,17 +42,17 @@ final class Upkeep {
         this.directory = directory;
     }
 
-    /** Returns when the engine has a fault. */
-    void run(GrpcTlsConfig tls) throws IOException, InterruptedException {
+    /** Returns when the engine has a fault, or is no longer wanted. */
+    void run(GrpcTlsConfig tls, BooleanSupplier wanted) throws IOException, InterruptedException {
         try (Caller caller = new Caller(tls)) {
             CensusTaker census = new CensusTaker(caller, setup.impairment(), setup.seeds());
-            catchUp(census);
+            catchUp(census, wanted);
             Thread succession = Thread.ofPlatform()
                     .daemon()
                     .name(setup.name() + "-log-succession")
                     .start(new Succession(setup, engine, census));
             try {
-                tend();
+                tend(wanted);
             } finally {
                 succession.interrupt();
                 succession.join();
@@ -59,8 +60,8 @@ final class Upkeep {
         }
     }
 
-    private void tend() throws IOException, InterruptedException {
-        while (pause(TICK_MS)) {
+    private void tend(BooleanSupplier wanted) throws IOException, InterruptedException {
+        while (wanted.getAsBoolean() && pause(TICK_MS)) {
             compact();
             List<FollowerInfo> followers = engine.transport.followers();
             handOverIfSlow(followers);
@@ -72,7 +73,7 @@ final class Upkeep {
         }
     }
 
-    private void catchUp(CensusTaker census) throws IOException, InterruptedException {
+    private void catchUp(CensusTaker census, BooleanSupplier wanted) throws IOException, InterruptedException {
         Duration remindAt = REMIND_EVERY;
         while (!engine.gate.isCaughtUp()) {
             Duration uptime = Duration.ofNanos(System.nanoTime() - startNs);
@@ -85,7 +86,7 @@ final class Upkeep {
                         engine.gate.waitingFor());
                 remindAt = uptime.plus(REMIND_EVERY);
             }
-            if (!pause(uptime.compareTo(REMIND_EVERY) < 0 ? CENSUS_GAP_MS : TICK_MS)) {
+            if (!wanted.getAsBoolean() || !pause(uptime.compareTo(REMIND_EVERY) < 0 ? CENSUS_GAP_MS : TICK_MS)) {
                 return;
             }
             engine.gate.onSynced(engine.lastSynced());

@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -64,6 +65,24 @@ class ReplicationTest {
             assertThat(outcomes.getLast().join()).isEqualTo(new Outcome.Refused());
             assertThat(outcomes.getFirst().join()).isEqualTo(new Outcome.Unknown());
             assertThat(leader.lines()).isEmpty();
+        }
+    }
+
+    @Test
+    void goesOnWithoutALeaderThatIsRevokedAndTellsItNothingMore() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember stolen = group.write("before");
+            List<byte[]> revoked = List.of(stolen.keys.identity().key().publicKey());
+            List<TestMember> others =
+                    group.othersThan(stolen.name).stream().map(group::get).toList();
+            others.forEach(it -> it.keys.replace(new KeySet(1, it.keys.current().trusted(), List.of(), revoked)));
+            TestGroup.await("the revoked leader to be alone", () -> !stolen.leads());
+
+            assertThat(group.write("after").lines()).contains("before", "after");
+            TestGroup.await(
+                    "both to have it",
+                    () -> others.stream().allMatch(it -> it.lines().contains("after")));
+            assertThat(stolen.lines()).doesNotContain("after");
         }
     }
 

@@ -2,6 +2,8 @@ package com.stagecast.relay.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.secure.Certificate;
@@ -29,6 +31,7 @@ final class TestMember implements Impairment, AutoCloseable {
 
     final String name;
     final RaftMember member;
+    final Keyring keys;
     volatile Predicate<String> cutFrom;
     volatile Duration syncTime = Duration.ZERO;
     volatile boolean diskIsFull;
@@ -42,7 +45,8 @@ final class TestMember implements Impairment, AutoCloseable {
         this.cutFrom = cutFrom;
         Setup setup = new Setup(
                 GROUP, name, seeds, NetUtils.createSocketAddr(self.address()), path, env.counters(), this, tuning);
-        member = new RaftMember(env, identity(CLUSTER_KEY, name, GROUP), setup);
+        keys = new Keyring(new Provision(identity(CLUSTER_KEY, name, GROUP), new byte[0], new byte[0]));
+        member = new RaftMember(env, keys, setup);
         log = env.ask(() -> member.open(ledger));
     }
 

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.keys.Secrets;
@@ -68,6 +69,17 @@ public record ClusterDir(Path path) {
         secrets.issue(file.nodes(), this::keys, renewTls);
         SafeFiles.writePublic(
                 relayUrlFile(), new RelayUrl(doors(file), secrets.clusterKey().publicKey()) + "\n");
+    }
+
+    /** Records a change of the cluster's keys, and issues every node what follows from it. */
+    public void changeKeys(KeyHistory history) throws IOException {
+        secrets().record(history);
+        issueKeys(false);
+    }
+
+    public KeyHistory keyHistory() throws IOException {
+        requireSecrets();
+        return secrets().history();
     }
 
     /** Makes a new token key, and trusts it beside those that were trusted. */

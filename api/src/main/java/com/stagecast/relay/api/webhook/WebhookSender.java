@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +76,9 @@ public final class WebhookSender implements AutoCloseable {
                 if (!page.events().isEmpty()) {
                     receiver.postAtNs = Long.MAX_VALUE;
                     long wallMs = env.wallMs();
+                    List<String> secrets = outbox.secrets(hook.name());
                     Thread.startVirtualThread(() -> {
-                        boolean taken = post(hook, page, wallMs);
+                        boolean taken = post(hook, secrets, page, wallMs);
                         env.post(() -> onPosted(hook, receiver, page.next(), taken));
                     });
                 }
@@ -105,7 +107,7 @@ public final class WebhookSender implements AutoCloseable {
         }
     }
 
-    private boolean post(Read.Webhook hook, Read.EventPage page, long wallMs) {
+    private boolean post(Read.Webhook hook, List<String> secrets, Read.EventPage page, long wallMs) {
         byte[] body = Json.write(page);
         String id = "events_" + page.events().getFirst().id() + "_" + page.next();
         HttpRequest request = HttpRequest.newBuilder(URI.create(hook.url()))
@@ -113,7 +115,11 @@ public final class WebhookSender implements AutoCloseable {
                 .header("Content-Type", Json.MEDIA_TYPE)
                 .header("webhook-id", id)
                 .header("webhook-timestamp", Long.toString(wallMs / 1000))
-                .header("webhook-signature", WebhookSignature.of(hook.secret(), id, wallMs / 1000, body))
+                .header(
+                        "webhook-signature",
+                        secrets.stream()
+                                .map(secret -> WebhookSignature.of(secret, id, wallMs / 1000, body))
+                                .collect(Collectors.joining(" ")))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
         try {

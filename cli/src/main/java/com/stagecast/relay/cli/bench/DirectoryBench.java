@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.host.MachineLoop;
@@ -107,10 +108,9 @@ public final class DirectoryBench implements Callable<Integer> {
         JwksTokens tokens = new JwksTokens(dir.minter().jwks());
         for (NodeConfig server : file.nodes(Role.VOICE)) {
             Node node = server.node();
-            Provision keys = dir.keys(node.name()).read(node);
+            KeySet keys = dir.keys(node.name()).read(node);
             MachineLoop loop = MachineLoop.bind(node.name(), server.bindOf(Role.VOICE));
-            NodeContext context =
-                    new NodeContext(loop, node, keys.identity(), keys.cellKey(), keys.coreKey(), file.seeds(), tokens);
+            NodeContext context = new NodeContext(loop, node, new Keyring(keys), file.seeds(), tokens);
             servers.add(new Server(loop, loop.start(_ -> new Committing(context, this::onCommitted))));
         }
         await("the directory did not start", () -> total("directory_available") == serverCount);

@@ -1,12 +1,21 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.install.InstallFiles;
+import com.stagecast.relay.server.keys.KeyHistory;
+import com.stagecast.relay.server.local.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "keys", description = "Issue and replace keys. Running nodes take up new files within seconds.")
@@ -42,6 +51,66 @@ public final class KeysCommand {
         ClusterDir dir = cluster.dir();
         dir.trustOnlyNewestTokenKey();
         say("Copy " + dir.jwksFile() + " to every host.");
+    }
+
+    @Command(
+            name = "rotate-cluster",
+            description =
+                    "Take the next of the three steps that replace the cluster key, and with it every node's identity and every shared secret.")
+    void rotateCluster(
+            @Mixin DirOption cluster,
+            @Parameters(paramLabel = "STEP", description = "add, then use, then retire.") KeyHistory.Step step,
+            @Option(
+                            names = "--force",
+                            description =
+                                    "Go on though some nodes are not seen to have the last step. They may be cut off until they get their files.")
+                    boolean force)
+            throws IOException {
+        ClusterDir dir = cluster.dir();
+        KeyHistory before = dir.keyHistory();
+        KeyHistory after = before.take(step);
+        if (step != KeyHistory.Step.ADD && !force) {
+            requireEverywhere(dir, before.serial());
+        }
+        change(dir, after);
+        say(
+                switch (step) {
+                    case ADD -> "Then run 'keys rotate-cluster use'.";
+                    case USE ->
+                        "Then give your backend the secrets that 'webhook list' shows, and clients " + dir.relayUrl()
+                                + "\nWhen those who are connected now have left, run 'keys rotate-cluster retire'.";
+                    case RETIRE -> "The old key then opens nothing in the cluster.";
+                });
+    }
+
+    @Command(description = "Stop trusting a node's identity. If it is still in cluster.toml, it gets a new one.")
+    void revoke(@Mixin DirOption cluster, @Parameters(paramLabel = "NODE") String node) throws IOException {
+        ClusterDir dir = cluster.dir();
+        if (!Files.exists(dir.keys(Names.node(node)).identityFile())) {
+            throw new IllegalArgumentException("no keys were issued to a node named " + node);
+        }
+        change(dir, dir.keyHistory().revoke(node));
+        say(
+                "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
+    }
+
+    private void change(ClusterDir dir, KeyHistory history) throws IOException {
+        dir.changeKeys(history);
+        say("Issued key serial " + history.serial() + ". Copy each host its files.");
+    }
+
+    private static void requireEverywhere(ClusterDir dir, int serial) throws IOException {
+        Pattern current = Pattern.compile("(?m)^stagecast_key_serial\\{.*} " + serial + "\\.0$");
+        List<String> behind = dir.read().nodes().parallelStream()
+                .filter(node -> !current.matcher(
+                                LocalCluster.probe(node.addressOf(NodeConfig.Service.METRICS), "/metrics"))
+                        .find())
+                .map(NodeConfig::name)
+                .toList();
+        if (!behind.isEmpty()) {
+            throw new Failure("the metrics of " + String.join(", ", behind) + " do not show key serial " + serial
+                    + ". Copy them their files, or give --force.");
+        }
     }
 
     private void say(String line) {

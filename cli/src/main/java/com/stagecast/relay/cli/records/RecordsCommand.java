@@ -2,6 +2,7 @@ package com.stagecast.relay.cli.records;
 
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.cluster.DirOption;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.GroupAdmin;
@@ -60,7 +61,9 @@ public final class RecordsCommand {
             for (Node node : nodes()) {
                 if (Files.exists(dir.keys(node.name()).identityFile())) {
                     return new GroupAdmin(
-                            dir.keys(node.name()).read(node).identity(), group(), group().membersAmong(nodes()));
+                            new Keyring(dir.keys(node.name()).read(node)).identity(),
+                            group(),
+                            group().membersAmong(nodes()));
                 }
             }
             throw new Failure(dir.path() + " has the keys of no member of " + group().name());

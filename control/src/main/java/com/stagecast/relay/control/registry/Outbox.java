@@ -27,6 +27,14 @@ public final class Outbox {
         return log.isLeader() ? reads.webhooks().webhooks() : List.of();
     }
 
+    /** All that a post must be signed with, so that its receiver can change secrets at any time between two cluster keys. */
+    public List<String> secrets(String webhook) {
+        return state.webhooks().all().stream()
+                .filter(hook -> hook.name().equals(webhook))
+                .flatMap(hook -> reads.secrets(hook).stream())
+                .toList();
+    }
+
     public Read.EventPage eventsAfter(long id) {
         return state.events().after("", id, MAX_EVENTS_PER_POST);
     }

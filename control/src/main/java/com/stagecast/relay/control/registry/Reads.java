@@ -7,6 +7,7 @@ import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Webhooks;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -23,15 +24,15 @@ final class Reads {
     private final ListenerReads listeners;
     private final Diagnoses diagnoses;
     private final ClusterView cluster;
-    private final byte[] coreKey;
+    private final Keyring keys;
 
-    Reads(RegistryState state, CellSurvey survey, Diagnoses diagnoses, ClusterView cluster, byte[] coreKey) {
+    Reads(RegistryState state, CellSurvey survey, Diagnoses diagnoses, ClusterView cluster, Keyring keys) {
         this.diagnoses = diagnoses;
         this.state = state;
         this.survey = survey;
         this.listeners = new ListenerReads(survey);
         this.cluster = cluster;
-        this.coreKey = coreKey;
+        this.keys = keys;
     }
 
     /** Calls back, now or when the cells have replied, unless it throws {@link RefusedException}. */
@@ -54,11 +55,17 @@ final class Reads {
 
     Read.Webhooks webhooks() {
         return new Read.Webhooks(state.webhooks().all().stream()
-                .map(hook -> new Read.Webhook(hook.name(), hook.url(), secret(hook), hook.delivered()))
+                .map(hook ->
+                        new Read.Webhook(hook.name(), hook.url(), secrets(hook).getFirst(), hook.delivered()))
                 .toList());
     }
 
-    private String secret(Webhooks.Hook hook) {
+    /** The secret in use, and then the one under the other cluster key while there are two. */
+    List<String> secrets(Webhooks.Hook hook) {
+        return keys.coreKeys().stream().map(key -> secret(key, hook)).toList();
+    }
+
+    private static String secret(byte[] coreKey, Webhooks.Hook hook) {
         byte[] key = Keys.derive(
                 coreKey,
                 "webhook secret",

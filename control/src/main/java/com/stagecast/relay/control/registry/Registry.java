@@ -72,7 +72,7 @@ public final class Registry implements Machine, Operations {
                 survey,
                 diagnoses,
                 new ClusterView(context.self().name(), mesh, state, brokers, voters),
-                context.coreKey());
+                context.keys());
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.on(Topic.PROPOSAL, this::onProposal);

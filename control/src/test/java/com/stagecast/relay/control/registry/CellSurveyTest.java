@@ -11,9 +11,11 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.log.ReplicatedLog;
@@ -175,7 +177,7 @@ class CellSurveyTest {
     private NodeContext context(Node node) {
         Provision keys = Provision.of(clusterKey, node);
         Env env = world.spawn(node.addressOf(node.roles().getFirst()));
-        return new NodeContext(env, node, keys.identity(), keys.cellKey(), keys.coreKey(), NODES, (_, _) -> null);
+        return new NodeContext(env, node, new Keyring(keys), NODES, (_, _) -> null);
     }
 
     private static Node node(int number, Role role, String cell, Lane lane) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
@@ -43,7 +44,7 @@ public final class CatalogFeed {
 
     private final Env env;
     private final Role role;
-    private final byte[] coreKey;
+    private final Keyring keys;
     private final Collection<Link> links;
     private final Catalog catalog;
     private final CatalogCopy copy;
@@ -78,7 +79,7 @@ public final class CatalogFeed {
     CatalogFeed(NodeContext context, Role role, Collection<Link> links) {
         this.env = context.env();
         this.role = role;
-        this.coreKey = context.coreKey();
+        this.keys = context.keys();
         this.links = links;
         catalog = new Catalog(context.seeds());
         copy = new CatalogCopy(env, catalog, this::restore);
@@ -97,7 +98,7 @@ public final class CatalogFeed {
     public void publish(Entry entry) {
         Writer bytes = new Writer();
         Entry.write(bytes, entry);
-        append(entry, bytes.toBytes(), seal(catalog.version() + 1, bytes.toBytes()));
+        append(entry, bytes.toBytes(), seal(keys.current().used().coreKey(), catalog.version() + 1, bytes.toBytes()));
     }
 
     /** Replaces the whole catalog, as the registry does from a snapshot. */
@@ -224,7 +225,7 @@ public final class CatalogFeed {
             if (version++ != catalog.version()) {
                 continue;
             }
-            if (!trusted && !MessageDigest.isEqual(seal, seal(version, bytes))) {
+            if (!trusted && !isSealed(version, bytes, seal)) {
                 env.counters().dropped("forged_entry").increment();
                 return;
             }
@@ -255,7 +256,11 @@ public final class CatalogFeed {
         watchers.forEach(watcher -> watcher.accept(change));
     }
 
-    private byte[] seal(long version, byte[] entry) {
+    private boolean isSealed(long version, byte[] entry, byte[] seal) {
+        return keys.coreKeys().stream().anyMatch(key -> MessageDigest.isEqual(seal, seal(key, version, entry)));
+    }
+
+    private static byte[] seal(byte[] coreKey, long version, byte[] entry) {
         byte[] sealed = new Writer().u64(version).raw(entry).toBytes();
         return Arrays.copyOf(Keys.derive(coreKey, "catalog entry", sealed), SEAL_BYTES);
     }

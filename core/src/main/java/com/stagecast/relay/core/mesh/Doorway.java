@@ -1,5 +1,7 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -25,26 +27,29 @@ final class Doorway {
     private static final int MAX_OPENING_NODES = 64;
 
     private final Env env;
-    private final Identity identity;
+    private final Keyring keyring;
     private final Role role;
     private final Acceptor acceptor;
     private final Consumer<Arrival> onNode;
     private final int[] opening = new int[Caller.values().length];
+    private @Nullable KeySet keysInForce;
 
     /** A node that has proved who it is, and may dial us. */
-    record Arrival(Certificate certificate, Role role, Session session) {}
+    record Arrival(Credential credential, Role role, Session session) {}
 
     Doorway(NodeContext context, Role role, Consumer<Arrival> onNode) {
         this.env = context.env();
-        this.identity = context.identity();
+        this.keyring = context.keys();
         this.role = role;
         this.onNode = onNode;
-        acceptor = new Acceptor(env, identity, context.cellKey());
+        acceptor = new Acceptor(env, context.identity(), context.cellKey());
+        followKeys();
     }
 
     /** What this role says when it dials another. */
     Dialer.Greeting greeting() {
         return new Dialer.Greeting(Caller.NODE, null, binding -> {
+            Identity identity = keyring.identity();
             Writer body = new Writer().choice(role);
             identity.certificate().write(body);
             return body.raw(identity.key().sign(PURPOSE, binding)).toBytes();
@@ -78,6 +83,15 @@ final class Doorway {
 
     void expire() {
         acceptor.currentPeriod();
+        followKeys();
+    }
+
+    private void followKeys() {
+        KeySet keys = keyring.current();
+        if (!keys.equals(keysInForce)) {
+            keysInForce = keys;
+            acceptor.rekey(keys.shown(), keyring.cellKeys());
+        }
     }
 
     private <T> Consumer<Optional<T>> finish(Acceptor.Knock knock, Consumer<T> next) {
@@ -111,6 +125,7 @@ final class Doorway {
 
     private @Nullable Arrival identify(Acceptor.Hello hello) {
         try {
+            Identity identity = keyring.identity();
             Reader in = new Reader(hello.body());
             Role claimed = in.choice(Role.values());
             Certificate peer = Certificate.read(in);
@@ -120,7 +135,7 @@ final class Doorway {
                     && identity.trust().accepts(peer)
                     && SigningKey.verify(
                             peer.publicKey(), PURPOSE, hello.binding(), in.raw(SigningKey.SIGNATURE_BYTES));
-            return proved ? new Arrival(peer, claimed, hello.session()) : null;
+            return proved ? new Arrival(new Credential(peer, hello.binding()), claimed, hello.session()) : null;
         } catch (MalformedException e) {
             return null;
         }

@@ -29,8 +29,12 @@ public final class Link {
     private final String cell;
     private final boolean dialed;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
+    private final Allowance signatures = new Allowance(PING_INTERVAL_NS / 2, Timing.SECOND);
     private @Nullable Session session;
+    private @Nullable Credential credential;
     private @Nullable Session displaced;
+    private @Nullable Credential displacedCredential;
+    private int vettedSerial;
     private PeerClock clock = new PeerClock();
     private long heardNs;
     private long catalogVersion;
@@ -111,8 +115,45 @@ public final class Link {
         return allowance;
     }
 
-    void start(Session newSession) {
+    @Nullable
+    Credential credential() {
+        return credential;
+    }
+
+    @Nullable
+    Credential displacedCredential() {
+        return displacedCredential;
+    }
+
+    /** The last change of keys that the other end is known to have come through. */
+    int vettedSerial() {
+        return vettedSerial;
+    }
+
+    void vetted(int serial) {
+        vettedSerial = serial;
+    }
+
+    void renew(Credential newCredential) {
+        credential = newCredential;
+        vettedSerial = 0;
+    }
+
+    /** Spends from what the other end may make us sign or verify. */
+    boolean mayCostASignature() {
+        return signatures.trySpend(env.nowNs());
+    }
+
+    /** Forgets its sessions, so that nothing more is sent on them. */
+    void cut() {
+        session = displaced = null;
+        credential = displacedCredential = null;
+    }
+
+    void start(Session newSession, Credential newCredential) {
         displaced = dialed ? null : session;
+        displacedCredential = dialed ? null : credential;
+        renew(newCredential);
         session = newSession;
         clock = new PeerClock();
         catalogVersion = 0;

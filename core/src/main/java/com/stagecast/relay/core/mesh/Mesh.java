@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -23,6 +24,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class Mesh implements Machine {
     private final NodeContext context;
     private final Role role;
     private final Doorway doorway;
+    private final Vetting vetting;
     private final CatalogFeed feed;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
     private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
@@ -77,6 +80,8 @@ public final class Mesh implements Machine {
         on(Topic.PING, this::onPing);
         on(Topic.PONG, this::onPong);
         on(Topic.CATALOG, feed::onMessage);
+        vetting = new Vetting(context);
+        on(Topic.KEYS, vetting::onMessage);
     }
 
     public Catalog catalog() {
@@ -167,18 +172,25 @@ public final class Mesh implements Machine {
             env.counters().dropped("forged_or_replayed").increment();
             return;
         }
-        if (calls.remove(session.id()) != null) {
-            start(link, session);
+        Call call = calls.remove(session.id());
+        if (call != null) {
+            start(
+                    link,
+                    session,
+                    new Credential(
+                            Objects.requireNonNull(call.dialer().peer()),
+                            call.dialer().binding()));
         }
         link.allowance().spend(env.nowNs());
         Topic topic = message.choice(TOPICS);
         if (link.isDisplaced(session.id())) {
-            if (topic != Topic.PING || link.silentNs() < TAKE_BACK_AFTER_NS) {
+            Credential first = Objects.requireNonNull(link.displacedCredential());
+            if (topic != Topic.PING || link.silentNs() < TAKE_BACK_AFTER_NS || !vetting.isTrusted(first)) {
                 env.counters().dropped("unknown_session").increment();
                 return;
             }
             // A second copy of a node took the link and fell silent. The first need not find that out and dial again.
-            start(link, session);
+            start(link, session, first);
         }
         link.heard();
         Handler handler = handlers.get(topic);
@@ -189,8 +201,9 @@ public final class Mesh implements Machine {
     }
 
     private void onArrival(Doorway.Arrival arrival) {
-        Peer peer = new Peer(arrival.certificate().node(), arrival.role(), false);
-        start(add(peer, arrival.certificate().cell()), arrival.session());
+        Certificate certificate = arrival.credential().certificate();
+        Peer peer = new Peer(certificate.node(), arrival.role(), false);
+        start(add(peer, certificate.cell()), arrival.session(), arrival.credential());
     }
 
     private Link add(Peer peer, String cell) {
@@ -198,9 +211,9 @@ public final class Mesh implements Machine {
         return links.computeIfAbsent(peer, _ -> new Link(env, peer.node(), peer.role(), cell, peer.dialed()));
     }
 
-    private void start(Link link, Session session) {
+    private void start(Link link, Session session, Credential credential) {
         endSessions(link);
-        link.start(session);
+        link.start(session, credential);
         sessionsOf(link).forEach(each -> bySession.put(each.id(), link));
         ping(link);
     }
@@ -229,6 +242,10 @@ public final class Mesh implements Machine {
                 .removeIf(call -> (call.link().isUp() && call.dialer().session() == null)
                         || now - call.dialer().startedNs() > DIAL_FOR_NS);
         for (Link link : new ArrayList<>(links.values())) {
+            if (!vetting.passes(link)) {
+                endSessions(link);
+                link.cut();
+            }
             Node node = peers.get(link.node());
             if (link.isDialed() ? node == null : link.silentNs() > FORGET_AFTER_NS) {
                 drop(link);

@@ -19,5 +19,7 @@ public enum Topic {
     /** Commands that a member of the registry hands to its leader. */
     PROPOSAL,
     /** Between the voice server of a WebRTC player and its standby. */
-    WEBRTC
+    WEBRTC,
+    /** Proofs of identity on an open link, while the cluster key is replaced. */
+    KEYS
 }

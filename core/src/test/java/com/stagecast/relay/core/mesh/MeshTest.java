@@ -5,6 +5,8 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Floor;
@@ -43,6 +45,7 @@ class MeshTest {
     private final SigningKey clusterKey = SigningKey.generate(world.random());
     private final Map<Node, SimProcess> processes = new HashMap<>();
     private final Map<Node, Mesh> meshes = new HashMap<>();
+    private final Map<Node, Keyring> keyrings = new HashMap<>();
     private final List<Sent> wire = new ArrayList<>();
     private BiPredicate<Address, Address> lost = (_, _) -> false;
 
@@ -180,6 +183,67 @@ class MeshTest {
         }
     }
 
+    @Test
+    void keepsEverySessionWhileTheClusterKeyIsReplacedNodeByNodeThroughLoss() {
+        SigningKey next = SigningKey.generate(world.random());
+        lost = (_, _) -> world.random().nextInt(100) < 5;
+        rekey(NODES, 1, List.of(clusterKey, next), List.of());
+        rekey(NODES, 2, List.of(next, clusterKey), List.of());
+        rekey(NODES.reversed(), 3, List.of(next), List.of());
+        createRooms(1);
+        world.runFor(SECOND);
+
+        NODES.forEach(this::assertCurrent);
+        for (Role role : Role.values()) {
+            meshes.values().forEach(mesh -> assertThat(mesh.links(role)).allMatch(link -> link.sessions() == 1));
+        }
+    }
+
+    @Test
+    void cutsOffANodeThatHasOnlyTheRetiredClusterKey() {
+        SigningKey next = SigningKey.generate(world.random());
+        List<Node> others = List.of(REGISTRY, BROKER, BRIDGE, DIRECTORY);
+        rekey(others, 1, List.of(clusterKey, next), List.of());
+        rekey(others, 2, List.of(next, clusterKey), List.of());
+        rekey(others, 3, List.of(next), List.of());
+
+        assertVoiceIsCutOff();
+    }
+
+    @Test
+    void cutsOffARevokedNodeUntilItHasItsNewIdentity() {
+        List<byte[]> revoked =
+                List.of(Provision.nodeKey(clusterKey, VOICE.name(), 0).publicKey());
+        rekey(List.of(REGISTRY, BROKER, BRIDGE, DIRECTORY), 1, List.of(clusterKey), revoked);
+        assertVoiceIsCutOff();
+
+        keyrings.get(VOICE).replace(new KeySet(1, List.of(Provision.of(clusterKey, VOICE, 1)), List.of(), revoked));
+        world.runFor(4 * SECOND);
+        assertCurrent(VOICE);
+    }
+
+    private void assertVoiceIsCutOff() {
+        createRooms(1);
+        world.runFor(10 * SECOND);
+        assertCurrent(BRIDGE);
+        assertThat(meshes.get(VOICE).catalog().rooms()).isEmpty();
+        assertThat(meshes.get(BRIDGE).links(Role.VOICE)).isEmpty();
+    }
+
+    private void rekey(List<Node> nodes, int serial, List<SigningKey> clusterKeys, List<byte[]> revoked) {
+        for (Node node : nodes) {
+            keyrings.get(node)
+                    .replace(new KeySet(
+                            serial,
+                            clusterKeys.stream()
+                                    .map(key -> Provision.of(key, node))
+                                    .toList(),
+                            List.of(),
+                            revoked));
+            world.runFor(SECOND);
+        }
+    }
+
     private void createRooms(int count) {
         Mesh registry = meshes.get(REGISTRY);
         processes.get(REGISTRY).post(() -> {
@@ -208,7 +272,7 @@ class MeshTest {
             throw new Tokens.BadTokenException("this test has no clients");
         };
         NodeContext context =
-                new NodeContext(process, node, keys.identity(), keys.cellKey(), keys.coreKey(), NODES, none);
+                new NodeContext(process, node, keyrings.compute(node, (_, _) -> new Keyring(keys)), NODES, none);
         processes.put(node, process);
         meshes.put(node, process.run(new Mesh(context, node.roles().getFirst())));
     }

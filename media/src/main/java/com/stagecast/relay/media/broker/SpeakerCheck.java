@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
 
 /** What a speaker's token comes to. */
 sealed interface SpeakerCheck {
@@ -28,13 +29,15 @@ sealed interface SpeakerCheck {
             return new Refused(Reason.BAD_TOKEN);
         }
         byte[] token = new Writer().text(hello.token()).toBytes();
-        byte[] pass = Arrays.copyOf(Keys.derive(context.coreKey(), "speaker pass", token), PASS_BYTES);
+        List<byte[]> passes = context.keys().coreKeys().stream()
+                .map(key -> Arrays.copyOf(Keys.derive(key, "speaker pass", token), PASS_BYTES))
+                .toList();
         if (claims.access() != Claims.Access.SPEAKER) {
             return new Refused(Reason.WRONG_ROLE);
         }
-        if (claims.isExpired(wallMs) && !MessageDigest.isEqual(pass, hello.pass())) {
+        if (claims.isExpired(wallMs) && passes.stream().noneMatch(pass -> MessageDigest.isEqual(pass, hello.pass()))) {
             return new Refused(Reason.TOKEN_EXPIRED);
         }
-        return new Accepted(claims, pass);
+        return new Accepted(claims, passes.getFirst());
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.CanaryState;
@@ -9,7 +10,6 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -36,7 +36,7 @@ public final class Roster {
     private static final long FEED_GRACE_NS = 500 * Timing.MS;
 
     private final Env env;
-    private final Identity identity;
+    private final Keyring keys;
     private final Catalog catalog;
     private final Outbox outbox;
     private final Peers peers;
@@ -48,7 +48,7 @@ public final class Roster {
 
     public Roster(NodeContext context, Mesh mesh) {
         env = context.env();
-        identity = context.identity();
+        keys = context.keys();
         catalog = mesh.catalog();
         peers = new Peers(context, mesh);
         outbox = new Outbox(env, mesh, new Outbox.Seats() {
@@ -167,7 +167,7 @@ public final class Roster {
     private boolean isGenuine(Receipt receipt, Seat seat) {
         boolean genuine = receipt.room() == seat.room()
                 && receipt.generation() < Receipt.GENERATION_LIMIT / 2
-                && receipt.isFor(identity.trust(), seat.participant());
+                && receipt.isFor(keys.identity().trust(), seat.participant());
         if (!genuine) {
             env.counters().dropped("bad_receipt").increment();
         }
@@ -253,6 +253,6 @@ public final class Roster {
     }
 
     private Receipt receipt(Seat.At held) {
-        return Receipt.sign(identity, held.seat().room(), held.seat().participant(), held.generation());
+        return Receipt.sign(keys.identity(), held.seat().room(), held.seat().participant(), held.generation());
     }
 }

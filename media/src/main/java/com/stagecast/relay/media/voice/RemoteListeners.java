@@ -40,7 +40,7 @@ final class RemoteListeners implements Guests {
     final FanOut fanOut;
     final Standbys standbys;
 
-    private final byte[] cellKey;
+    private final NodeContext context;
     private final Admission admission;
     private final Seats seats;
     private final Door door;
@@ -66,7 +66,7 @@ final class RemoteListeners implements Guests {
     RemoteListeners(
             NodeContext context, Admission admission, Seats seats, FanOut fanOut, Standbys standbys, Door door) {
         this.env = context.env();
-        this.cellKey = context.cellKey();
+        this.context = context;
         this.admission = admission;
         this.seats = seats;
         this.fanOut = fanOut;
@@ -140,7 +140,8 @@ final class RemoteListeners implements Guests {
 
     Reply.Joined acknowledge(Pass pass, Receipt receipt) {
         receipt.write(out.clear());
-        return new Reply.Joined(pass.generation(), out.toBytes(), Ticket.issue(cellKey, env.random(), pass.toBytes()));
+        return new Reply.Joined(
+                pass.generation(), out.toBytes(), Ticket.issue(context.cellKey(), env.random(), pass.toBytes()));
     }
 
     void send(Session session, Reply reply) {

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,13 @@ public final class Acceptor {
     static final int COOKIE_BYTES = 16;
 
     private final Env env;
-    private final byte[] cellKey;
+
     private final byte[] cookieKey;
     private final Exchange exchange;
-    private final byte[] credentials;
+
     private final Writer out = new Writer();
+    private Showcase showcase;
+    private volatile List<byte[]> cellKeys;
     private long period;
     private Set<Long> claimed = new HashSet<>();
     private Set<Long> claimedBefore = new HashSet<>();
@@ -51,13 +54,16 @@ public final class Acceptor {
 
     public Acceptor(Env env, Identity identity, byte[] cellKey) {
         this.env = env;
-        this.cellKey = cellKey;
+        cellKeys = List.of(cellKey);
         cookieKey = Keys.random(env.random(), Keys.BYTES);
         exchange = new Exchange(env.random());
-        Writer signed = new Writer();
-        identity.certificate().write(signed);
-        signed.raw(exchange.publicKey()).raw(identity.key().sign(Exchange.KEY_PURPOSE, exchange.publicKey()));
-        credentials = signed.toBytes();
+        showcase = new Showcase(List.of(identity), exchange.publicKey());
+    }
+
+    /** From now on, offers one or two identities, the first by preference, and takes the tickets of any of these keys. */
+    public void rekey(List<Identity> identities, List<byte[]> newCellKeys) {
+        showcase = new Showcase(identities, exchange.publicKey());
+        cellKeys = List.copyOf(newCellKeys);
     }
 
     /** Reads a probe past its type and session. */
@@ -71,7 +77,7 @@ public final class Acceptor {
 
     public void offer(Address to, long id) {
         out.clear().u8(Datagram.OFFER).u64(id).u8(Datagram.VERSION);
-        out.raw(cookie(to, id, currentPeriod())).raw(credentials);
+        out.raw(cookie(to, id, currentPeriod())).raw(showcase.forProbe(id));
         env.send(to, out.array(), out.length());
     }
 
@@ -104,6 +110,16 @@ public final class Acceptor {
             period = now;
         }
         return now;
+    }
+
+    private Ticket.@Nullable Opened openTicket(byte[] sealed) {
+        for (byte[] cellKey : cellKeys) {
+            Ticket.Opened ticket = Ticket.open(cellKey, sealed);
+            if (ticket != null) {
+                return ticket;
+            }
+        }
+        return null;
     }
 
     private byte[] cookie(Address address, long id, long forPeriod) {
@@ -144,7 +160,7 @@ public final class Acceptor {
 
         /** The costly step, for after {@link #claim()} and safe on any thread. Null if the hello is not authentic. */
         public @Nullable Hello open() {
-            Ticket.Opened ticket = caller == Caller.TICKET ? Ticket.open(cellKey, share) : null;
+            Ticket.Opened ticket = caller == Caller.TICKET ? openTicket(share) : null;
             byte[] secret = ticket != null ? ticket.secret() : caller == Caller.TICKET ? null : exchange.recover(share);
             if (secret == null) {
                 return null;

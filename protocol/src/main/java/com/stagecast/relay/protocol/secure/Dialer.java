@@ -32,6 +32,7 @@ public final class Dialer {
     private long busyForNs;
     private @Nullable Session session;
     private @Nullable Certificate peer;
+    private byte[] binding = new byte[0];
 
     /** What a hello says. The body is made from the handshake's binding, which a node signs. */
     public record Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body) {
@@ -80,6 +81,11 @@ public final class Dialer {
         return peer;
     }
 
+    /** Names this one handshake. Empty until an offer has been answered. */
+    public byte[] binding() {
+        return binding.clone();
+    }
+
     /** How long the server asked us to stay away, or 0 if it has not. */
     public long busyForNs() {
         return busyForNs;
@@ -125,7 +131,8 @@ public final class Dialer {
         SessionKeys keys = SessionKeys.derive(agreement.secret(), id, cookie);
         Writer hello = new Writer().u8(Datagram.HELLO).u64(id).raw(cookie);
         hello.choice(greeting.caller()).bytes(agreement.share());
-        byte[] body = greeting.body().apply(keys.binding());
+        binding = keys.binding();
+        byte[] body = greeting.body().apply(binding);
         Aead.seal(keys.dialerKey(), 0, hello, body, body.length);
         message = hello.toBytes();
         session = keys.atDialer(to);

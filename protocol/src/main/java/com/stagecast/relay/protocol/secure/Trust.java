@@ -2,6 +2,8 @@ package com.stagecast.relay.protocol.secure;
 
 import com.stagecast.relay.protocol.wire.Writer;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -10,21 +12,33 @@ import java.util.function.BooleanSupplier;
 public final class Trust {
     private static final int MAX_REMEMBERED = 4096;
 
-    private final byte[] clusterKey;
-    private final Set<ByteBuffer> checked = ConcurrentHashMap.newKeySet();
+    private volatile Terms terms;
+
+    private record Terms(List<byte[]> clusterKeys, List<byte[]> revokedKeys, Set<ByteBuffer> checked) {
+        boolean allow(Certificate certificate) {
+            return revokedKeys.stream().noneMatch(key -> Arrays.equals(key, certificate.publicKey()))
+                    && clusterKeys.stream().anyMatch(certificate::isIssuedBy);
+        }
+    }
 
     public Trust(byte[] clusterPublicKey) {
-        this.clusterKey = clusterPublicKey.clone();
+        terms = new Terms(List.of(clusterPublicKey.clone()), List.of(), ConcurrentHashMap.newKeySet());
+    }
+
+    /** From now on, accepts the nodes of any of these cluster keys, but for those whose own keys are revoked. */
+    public void replace(List<byte[]> clusterKeys, List<byte[]> revokedKeys) {
+        terms = new Terms(List.copyOf(clusterKeys), List.copyOf(revokedKeys), ConcurrentHashMap.newKeySet());
     }
 
     public byte[] clusterKey() {
-        return clusterKey.clone();
+        return terms.clusterKeys().get(0).clone();
     }
 
     public boolean accepts(Certificate certificate) {
         Writer fact = new Writer();
         certificate.write(fact);
-        return remember(fact, () -> certificate.isIssuedBy(clusterKey));
+        Terms now = terms;
+        return remember(now.checked(), fact, () -> now.allow(certificate));
     }
 
     /** Whether a node of this cluster signed the message. For messages that are seen again and again. */
@@ -35,10 +49,13 @@ public final class Trust {
                 .bytes(message)
                 .raw(signature);
         return accepts(signer)
-                && remember(fact, () -> SigningKey.verify(signer.publicKey(), purpose, message, signature));
+                && remember(
+                        terms.checked(),
+                        fact,
+                        () -> SigningKey.verify(signer.publicKey(), purpose, message, signature));
     }
 
-    private boolean remember(Writer fact, BooleanSupplier check) {
+    private static boolean remember(Set<ByteBuffer> checked, Writer fact, BooleanSupplier check) {
         ByteBuffer key = ByteBuffer.wrap(fact.toBytes());
         if (checked.contains(key)) {
             return true;

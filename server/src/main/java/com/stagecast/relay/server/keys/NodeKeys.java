@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.keys;
 
+import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.http.TlsFiles;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The folder with all the secrets that one node is given. */
 public record NodeKeys(Path folder) {
@@ -35,23 +37,27 @@ public record NodeKeys(Path folder) {
     }
 
     /** Refuses keys that were issued before the node's name, roles or cell changed, since its peers would. */
-    public Provision read(Node node) throws IOException {
-        Provision provision = read();
-        Certificate certificate = provision.identity().certificate();
+    public KeySet read(Node node) throws IOException {
+        KeySet keys = read();
+        Certificate certificate = keys.used().identity().certificate();
         if (!certificate.node().equals(node.name())
                 || !certificate.cell().equals(node.cell())
                 || !Set.copyOf(certificate.roles()).equals(Set.copyOf(node.roles()))) {
             throw new IllegalArgumentException(identityFile()
                     + " was issued for another name, cell or set of roles; 'stagecast keys issue' renews it");
         }
-        return provision;
+        return keys;
     }
 
-    void write(Provision provision) throws IOException {
-        Identity identity = provision.identity();
-        Writer out = new Writer().raw(identity.key().secret());
-        identity.certificate().write(out);
-        out.raw(identity.trust().clusterKey()).bytes(provision.cellKey()).bytes(provision.coreKey());
+    /** The provision in use comes first, which is all that builds from before key changes read. */
+    void write(KeySet keys) throws IOException {
+        Writer out = new Writer();
+        write(out, keys.used());
+        if (keys.serial() > 0) {
+            out.varint(keys.serial())
+                    .list(keys.trusted().subList(1, keys.trusted().size()), NodeKeys::write);
+            out.list(keys.retired(), NodeKeys::write).list(keys.revoked(), Writer::bytes);
+        }
         SafeFiles.writeSecret(identityFile(), Base64.getEncoder().encodeToString(out.toBytes()) + "\n");
     }
 
@@ -60,17 +66,43 @@ public record NodeKeys(Path folder) {
         SafeFiles.writePublic(certificateFile(), tls.certificate());
     }
 
-    private Provision read() throws IOException {
+    private KeySet read() throws IOException {
         try {
             Reader in = new Reader(
                     Base64.getDecoder().decode(Files.readString(identityFile()).strip()));
-            Identity identity = new Identity(
-                    new SigningKey(in.raw(SigningKey.KEY_BYTES)),
-                    Certificate.read(in),
-                    new Trust(in.raw(SigningKey.KEY_BYTES)));
-            return new Provision(identity, in.bytes(), in.bytes());
+            Provision used = readProvision(in);
+            if (in.remaining() == 0) {
+                return KeySet.of(used);
+            }
+            return new KeySet(
+                    in.count(),
+                    Stream.concat(Stream.of(used), in.list(NodeKeys::readProvision).stream())
+                            .toList(),
+                    in.list(NodeKeys::readIdentity),
+                    in.list(Reader::bytes));
         } catch (MalformedException | IllegalArgumentException e) {
             throw new IllegalArgumentException(identityFile() + " is damaged; 'stagecast keys issue' renews it", e);
         }
+    }
+
+    private static void write(Writer out, Provision provision) {
+        write(out, provision.identity());
+        out.bytes(provision.cellKey()).bytes(provision.coreKey());
+    }
+
+    private static void write(Writer out, Identity identity) {
+        identity.certificate().write(out.raw(identity.key().secret()));
+        out.raw(identity.trust().clusterKey());
+    }
+
+    private static Provision readProvision(Reader in) {
+        return new Provision(readIdentity(in), in.bytes(), in.bytes());
+    }
+
+    private static Identity readIdentity(Reader in) {
+        return new Identity(
+                new SigningKey(in.raw(SigningKey.KEY_BYTES)),
+                Certificate.read(in),
+                new Trust(in.raw(SigningKey.KEY_BYTES)));
     }
 }

@@ -1,7 +1,6 @@
 package com.stagecast.relay.server.keys;
 
 import com.nimbusds.jose.jwk.OctetKeyPair;
-import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -34,9 +33,23 @@ public record Secrets(Path folder) {
         SafeFiles.writeSecret(tokenKeyFile(), new Minter(SigningKey.generate(new SecureRandom())).privateJwk() + "\n");
     }
 
+    /** The one in use. */
     public SigningKey clusterKey() throws IOException {
-        return new SigningKey(
+        return history().trusted().getFirst();
+    }
+
+    public KeyHistory history() throws IOException {
+        SigningKey first = new SigningKey(
                 Base64.getDecoder().decode(Files.readString(clusterKeyFile()).strip()));
+        try {
+            return KeyHistory.of(first, Files.exists(historyFile()) ? Files.readAllLines(historyFile()) : List.of());
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(historyFile() + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    public void record(KeyHistory history) throws IOException {
+        SafeFiles.writeSecret(historyFile(), String.join("\n", history.lines()) + "\n");
     }
 
     /** A private JSON Web Key, with which the application's backend can mint tokens. */
@@ -59,16 +72,20 @@ public record Secrets(Path folder) {
 
     /** Gives each node its identity, and a TLS certificate if it has none or {@code renewTls} is set. */
     public void issue(List<NodeConfig> nodes, Function<String, NodeKeys> keysOf, boolean renewTls) throws IOException {
-        SigningKey clusterKey = clusterKey();
+        KeyHistory history = history();
         Authority authority = new Authority(
                 new Authority.Pem(authorityCertificate(), Files.readString(folder.resolve("authority.key"))));
         for (NodeConfig node : nodes) {
             NodeKeys keys = keysOf.apply(node.name());
-            keys.write(Provision.of(clusterKey, node.node()));
+            keys.write(history.keysOf(node.node()));
             if (renewTls || !Files.exists(keys.certificateFile())) {
                 keys.write(authority.issue(node.name(), node.advertisedIp(), node.hostNames()));
             }
         }
+    }
+
+    private Path historyFile() {
+        return folder.resolve("cluster.history");
     }
 
     private Path clusterKeyFile() {

@@ -116,7 +116,12 @@ public final class LocalCluster implements AutoCloseable {
     public static String probe(NodeConfig node, String path) {
         InetSocketAddress bound = node.bindOf(NodeConfig.Service.METRICS);
         InetAddress ip = bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
-        URI uri = URI.create("http://" + Address.of(new InetSocketAddress(ip, bound.getPort())) + path);
+        return probe(Address.of(new InetSocketAddress(ip, bound.getPort())), path);
+    }
+
+    /** The same for a node on any host. */
+    public static String probe(Address metrics, String path) {
+        URI uri = URI.create("http://" + metrics + path);
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(PROBE_TIMEOUT_MS);

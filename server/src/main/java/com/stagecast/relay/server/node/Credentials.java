@@ -1,5 +1,8 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Tokens;
@@ -9,6 +12,7 @@ import com.stagecast.relay.server.keys.NodeKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's token keys and TLS certificate, which follow their files. A file that is unusable changes nothing. */
+/** A node's identity, token keys and TLS certificate, which follow their files. A file that is unusable changes nothing. */
 final class Credentials implements Tokens, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final int CHECK_EVERY_S = 2;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("credentials").daemon().factory());
+    private final Node node;
+    private final Keyring keyring;
     private final Path jwks;
     private final NodeKeys keys;
     private final Counters counters;
@@ -31,18 +37,25 @@ final class Credentials implements Tokens, AutoCloseable {
     private @Nullable TlsFiles tls;
     private List<String> loaded;
 
-    Credentials(Path jwks, NodeKeys keys, Counters counters) throws IOException {
+    Credentials(Node node, Path jwks, NodeKeys keys, Counters counters) throws IOException {
+        this.node = node;
         this.jwks = jwks;
         this.keys = keys;
         this.counters = counters;
         loaded = readFiles();
         tokens = verifier(jwks);
+        keyring = new Keyring(keys.read(node));
+        counters.get("key_serial").set(keyring.current().serial());
         var _ = timer.scheduleWithFixedDelay(this::follow, CHECK_EVERY_S, CHECK_EVERY_S, TimeUnit.SECONDS);
     }
 
     @Override
     public Claims verify(String token, long wallMs) throws BadTokenException {
         return tokens.verify(token, wallMs);
+    }
+
+    Keyring keyring() {
+        return keyring;
     }
 
     /** Loaded on first use, since many nodes serve no HTTPS. */
@@ -57,13 +70,14 @@ final class Credentials implements Tokens, AutoCloseable {
         try {
             List<String> current = readFiles();
             if (!current.equals(loaded)) {
+                followIdentity();
                 tokens = verifier(jwks);
                 if (tls != null) {
                     tls.reload();
                 }
                 loaded = current;
                 counters.get("credential_reloads_total").increment();
-                LOG.info("reloaded the token keys and the TLS certificate");
+                LOG.info("reloaded the keys and the TLS certificate");
             }
             counters.get("credentials_unusable").set(0);
             if (tls != null) {
@@ -82,9 +96,30 @@ final class Credentials implements Tokens, AutoCloseable {
         timer.shutdownNow();
     }
 
+    /** A stale copy of the file must not bring back what was revoked, nor another cluster's cut this node off. */
+    private void followIdentity() throws IOException {
+        KeySet next = keys.read(node);
+        KeySet now = keyring.current();
+        boolean related = next.shown().stream()
+                .anyMatch(each -> now.trusted().stream()
+                        .anyMatch(own ->
+                                Arrays.equals(own.clusterKey(), each.trust().clusterKey())));
+        if (next.serial() < now.serial() || !related) {
+            throw new IllegalArgumentException(
+                    keys.identityFile() + " is older than the keys in use, or shares no cluster key with them");
+        }
+        if (next.serial() > now.serial()) {
+            keyring.replace(next);
+            counters.get("key_serial").set(next.serial());
+        }
+    }
+
     private List<String> readFiles() throws IOException {
         return List.of(
-                Files.readString(jwks), Files.readString(keys.certificateFile()), Files.readString(keys.tlsKeyFile()));
+                Files.readString(jwks),
+                Files.readString(keys.identityFile()),
+                Files.readString(keys.certificateFile()),
+                Files.readString(keys.tlsKeyFile()));
     }
 
     private static Tokens verifier(Path jwks) throws IOException {

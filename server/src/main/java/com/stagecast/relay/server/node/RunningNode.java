@@ -4,7 +4,6 @@ import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
@@ -53,7 +52,7 @@ public final class RunningNode implements AutoCloseable {
     private final ClusterDir dir;
     private final ClusterFile cluster;
     private final NodeConfig config;
-    private final Provision provision;
+
     private final Credentials credentials;
     private final CanaryTokens tokens;
     private final Hooks hooks;
@@ -63,10 +62,10 @@ public final class RunningNode implements AutoCloseable {
         this.hooks = hooks;
         cluster = dir.read();
         config = cluster.node(name);
-        provision = dir.keys(name).read(config.node());
-        credentials = new Credentials(dir.jwksFile(), dir.keys(name), health.counters("keys"));
+
+        credentials = new Credentials(config.node(), dir.jwksFile(), dir.keys(name), health.counters("keys"));
         parts.push(credentials);
-        tokens = new CanaryTokens(credentials, provision::cellKey);
+        tokens = new CanaryTokens(credentials, credentials.keyring()::cellKeys);
     }
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
@@ -169,13 +168,7 @@ public final class RunningNode implements AutoCloseable {
         AtomicReference<Started<M>> started = new AtomicReference<>();
         loop.start(env -> {
             NodeContext context = new NodeContext(
-                    hooks.env(role, env),
-                    config.node(),
-                    provision.identity(),
-                    provision.cellKey(),
-                    provision.coreKey(),
-                    cluster.seeds(),
-                    tokens);
+                    hooks.env(role, env), config.node(), credentials.keyring(), cluster.seeds(), tokens);
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));
             return hooks.machine(role, machine);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.secure.Keys;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,6 @@ class CanaryTokensTest {
                 (_, _) -> {
                     throw new Tokens.BadTokenException("this test has no backend");
                 },
-                () -> cellKey);
+                () -> List.of(cellKey));
     }
 }

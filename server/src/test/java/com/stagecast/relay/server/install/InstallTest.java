@@ -55,6 +55,7 @@ class InstallTest {
                 .containsOnly("cell-2-voice-3", "cell-2-directory-1");
         assertThat(dir.keys("cell-2-voice-3")
                         .read(dir.read().node("cell-2-voice-3").node())
+                        .used()
                         .coreKey())
                 .isEmpty();
         assertThat(Files.getPosixFilePermissions(dir.keys("cell-2-voice-3").identityFile()))

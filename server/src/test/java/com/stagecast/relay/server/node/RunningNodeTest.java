@@ -21,6 +21,7 @@ import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +149,40 @@ class RunningNodeTest {
     }
 
     @Test
+    void keepsItsClientsAndTakesBothUrlsWhileTheClusterKeyIsReplaced() throws Exception {
+        start("one", "two");
+        admin(new Write.CreateRoom("final"));
+        admin(new Write.GrantFloor("final", "SPEAKER"));
+        String oldUrl = dir.relayUrl();
+        AtomicInteger heard = new AtomicInteger();
+        try (Speaker speaker = Speaker.connect(oldUrl, token("final", Claims.Access.SPEAKER), new SpeakerEvents() {})) {
+            try (Listener stays =
+                    Listener.join(oldUrl, token("final", Claims.Access.LISTENER), _ -> heard.incrementAndGet())) {
+                awaitAudio(speaker, heard);
+                for (KeyHistory.Step step : KeyHistory.Step.values()) {
+                    dir.changeKeys(dir.keyHistory().take(step));
+                    long serial = step.ordinal() + 1L;
+                    await(() -> running.stream()
+                            .allMatch(node -> node.counters()
+                                            .get("keys")
+                                            .get("key_serial")
+                                            .value()
+                                    == serial));
+                    awaitAudio(speaker, heard);
+                }
+                assertThat(stays.stats().switches()).isZero();
+            }
+            assertThat(dir.relayUrl()).isNotEqualTo(oldUrl);
+            for (String url : List.of(dir.relayUrl(), oldUrl)) {
+                try (Listener _ =
+                        Listener.join(url, token("final", Claims.Access.LISTENER), _ -> heard.incrementAndGet())) {
+                    awaitAudio(speaker, heard);
+                }
+            }
+        }
+    }
+
+    @Test
     void keepsServingWhenACertificateArrivesWithoutItsKey() throws Exception {
         start("one", "two");
 
@@ -204,6 +240,14 @@ class RunningNodeTest {
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
             return ((Answer.Ok<A>) api.call(request)).value();
         }
+    }
+
+    private static void awaitAudio(Speaker speaker, AtomicInteger heard) throws Exception {
+        int before = heard.get();
+        await(() -> {
+            speaker.send(new byte[] {1, 2, 3}, 20_000);
+            return heard.get() > before + 25;
+        });
     }
 
     private CanaryState canary() throws IOException {

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomInfo.Handoff;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Floor;
@@ -262,14 +263,8 @@ class RegistryStateTest {
         World world = new World(1);
         Node self = NODES.getFirst();
         Provision keys = Provision.of(SigningKey.generate(world.random()), self);
-        NodeContext context = new NodeContext(
-                world.spawn(self.address()),
-                self,
-                keys.identity(),
-                keys.cellKey(),
-                keys.coreKey(),
-                NODES,
-                (_, _) -> null);
+        NodeContext context =
+                new NodeContext(world.spawn(self.address()), self, new Keyring(keys), NODES, (_, _) -> null);
         Mesh mesh = new Mesh(context, Role.REGISTRY);
         return new RegistryState(mesh.catalog(), mesh.feed(), new RegistryState.Observer() {
             @Override

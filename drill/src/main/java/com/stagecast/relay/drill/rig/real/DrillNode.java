@@ -2,8 +2,9 @@ package com.stagecast.relay.drill.rig.real;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Tokens;
@@ -82,12 +83,12 @@ public final class DrillNode {
     }
 
     private Harness harness(Node self, List<Node> seeds, Order first) throws IOException {
-        Provision keys = dir.keys(self.name()).read(self);
+        KeySet keys = dir.keys(self.name()).read(self);
         Tokens tokens = new JwksTokens(Files.readString(dir.jwksFile()));
         Harness harness = new Harness(
                 self,
                 peer -> first.scale().oneWayNs(self.region(), peer.region()),
-                env -> new NodeContext(env, self, keys.identity(), keys.cellKey(), keys.coreKey(), seeds, tokens));
+                env -> new NodeContext(env, self, new Keyring(keys), seeds, tokens));
         harness.meet(Harness.ports(seeds));
         harness.impose(first.conditions());
         return harness;

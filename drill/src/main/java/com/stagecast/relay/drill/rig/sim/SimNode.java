@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
@@ -111,8 +112,7 @@ public final class SimNode {
     }
 
     private NodeContext context(Env env) {
-        return new NodeContext(
-                env, node, provision.identity(), provision.cellKey(), provision.coreKey(), seeds, tokens);
+        return new NodeContext(env, node, new Keyring(provision), seeds, tokens);
     }
 
     private Machine build(NodeContext context, Harness harness) {

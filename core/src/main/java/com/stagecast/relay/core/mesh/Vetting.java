@@ -1,0 +1,95 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Certificate;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Holds open links to keys that have changed since their handshakes. A link to a node that is no longer trusted is cut.
+ * One from before the cluster key in use is asked for a proof under that key, so that it outlives the old one without
+ * a new handshake, which would interrupt its frames.
+ */
+final class Vetting {
+    private static final String PURPOSE = "link proof";
+
+    private final Env env;
+    private final Keyring keyring;
+    private final Writer out = new Writer();
+
+    private enum Kind {
+        ASK,
+        PROOF
+    }
+
+    Vetting(NodeContext context) {
+        env = context.env();
+        keyring = context.keys();
+    }
+
+    /** Whether the link may go on. It is called again and again, which repeats a question that was lost. */
+    boolean passes(Link link) {
+        KeySet keys = keyring.current();
+        Credential peer = link.credential();
+        if (peer == null || link.vettedSerial() == keys.serial()) {
+            return true;
+        }
+        if (!isTrusted(peer)) {
+            env.counters().get("links_revoked_total").increment();
+            return false;
+        }
+        if (keys.used().identity().trust().accepts(peer.certificate())) {
+            link.vetted(keys.serial());
+        } else {
+            link.send(out.clear()
+                    .choice(Topic.KEYS)
+                    .choice(Kind.ASK)
+                    .raw(keys.used().clusterKey()));
+        }
+        return true;
+    }
+
+    boolean isTrusted(Credential peer) {
+        return keyring.identity().trust().accepts(peer.certificate());
+    }
+
+    void onMessage(Link link, Reader in) {
+        Credential peer = Objects.requireNonNull(link.credential());
+        switch (in.choice(Kind.values())) {
+            case ASK -> prove(link, peer, in.raw(SigningKey.KEY_BYTES));
+            case PROOF -> check(link, peer, Certificate.read(in), in.raw(SigningKey.SIGNATURE_BYTES));
+        }
+    }
+
+    private void prove(Link link, Credential peer, byte[] clusterKey) {
+        for (Provision own : keyring.current().trusted()) {
+            if (Arrays.equals(own.clusterKey(), clusterKey) && link.mayCostASignature()) {
+                own.identity()
+                        .certificate()
+                        .write(out.clear().choice(Topic.KEYS).choice(Kind.PROOF));
+                link.send(out.raw(own.identity().key().sign(PURPOSE, peer.binding())));
+            }
+        }
+    }
+
+    private void check(Link link, Credential peer, Certificate shown, byte[] signature) {
+        Credential renewed = new Credential(shown, peer.binding());
+        if (shown.node().equals(link.node())
+                && shown.cell().equals(link.cell())
+                && shown.roles().contains(link.role())
+                && link.mayCostASignature()
+                && isTrusted(renewed)
+                && SigningKey.verify(shown.publicKey(), PURPOSE, peer.binding(), signature)) {
+            link.renew(renewed);
+        } else {
+            env.counters().dropped("bad_proof").increment();
+        }
+    }
+}
