@@ -196,7 +196,7 @@ public final class MachineLoop extends Loop implements Env {
         for (int batch = 0;
                 batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.machine() != null;
                 batch++) {
-            count = inbox.receive(port.socket());
+            count = inbox.receive(port.socket().fd());
             received.add(count);
             for (int i = 0; i < count; i++) {
                 Machine machine = port.machine();

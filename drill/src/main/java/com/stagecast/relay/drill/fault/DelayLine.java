@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.fault;
 
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import java.util.Arrays;
@@ -8,18 +9,26 @@ import java.util.PriorityQueue;
 
 /** Datagrams that wait for their time. Those that are due together leave in the order in which they came. */
 public final class DelayLine {
-    private final PriorityQueue<Held> queue =
-            new PriorityQueue<>(Comparator.comparingLong(Held::dueNs).thenComparingLong(Held::order));
+    /** A client's link seldom holds more than one, and then it reads no memory but its own and that datagram's. */
+    private @Nullable Held first;
+
+    private final PriorityQueue<Held> rest = new PriorityQueue<>(1);
     private final int capacity;
     private final Counter overflow;
     private long added;
+    private int size;
 
     /** Where datagrams go when they are due. */
     public interface Outlet {
         void accept(Address peer, byte[] datagram, int length);
     }
 
-    private record Held(long dueNs, long order, Address peer, byte[] bytes) {}
+    private record Held(long dueNs, long order, Address peer, byte[] bytes) implements Comparable<Held> {
+        @Override
+        public int compareTo(Held other) {
+            return dueNs != other.dueNs ? Long.compare(dueNs, other.dueNs) : Long.compare(order, other.order);
+        }
+    }
 
     public DelayLine(int capacity, Counter overflow) {
         this.capacity = capacity;
@@ -28,27 +37,36 @@ public final class DelayLine {
 
     /** Copies the datagram. Returns false if the line is full. */
     public boolean hold(long dueNs, Address peer, byte[] array, int offset, int length) {
-        if (queue.size() >= capacity) {
+        if (size >= capacity) {
             overflow.increment();
             return false;
         }
-        queue.add(new Held(dueNs, added++, peer, Arrays.copyOfRange(array, offset, offset + length)));
+        Held held = new Held(dueNs, added++, peer, Arrays.copyOfRange(array, offset, offset + length));
+        size++;
+        if (first == null) {
+            first = held;
+        } else if (held.compareTo(first) < 0) {
+            rest.add(first);
+            first = held;
+        } else {
+            rest.add(held);
+        }
         return true;
     }
 
     public void release(long nowNs, Outlet outlet) {
-        while (nextNs() <= nowNs) {
-            Held held = queue.remove();
+        while (first != null && first.dueNs <= nowNs) {
+            Held held = first;
+            first = --size == 0 ? null : rest.remove();
             outlet.accept(held.peer, held.bytes, held.bytes.length);
         }
     }
 
     public long nextNs() {
-        Held first = queue.peek();
         return first == null ? Long.MAX_VALUE : first.dueNs;
     }
 
     public boolean isEmpty() {
-        return queue.isEmpty();
+        return first == null;
     }
 }

@@ -20,7 +20,10 @@ public final class LinkedDevice implements Device, Env, Machine {
     /** About what a socket of the default size holds. */
     private static final int BUFFER_DATAGRAMS = 256;
 
+    private static final long NEVER_FROZEN = Long.MIN_VALUE;
+
     private final Port port;
+    private Env world;
     private final Timer clock;
     private final LinkModel model;
     private final long wallOffsetMs;
@@ -34,7 +37,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     private final DelayLine.Outlet toMachine = (from, bytes, _) -> deliver(from, new Reader(bytes));
     private final List<Runnable> frozenTasks = new ArrayList<>();
     private @Nullable Machine machine;
-    private long frozenUntilNs = Long.MIN_VALUE;
+    private long frozenUntilNs = NEVER_FROZEN;
     private long stallFromNs = Long.MAX_VALUE;
     private long stallUntilNs = Long.MIN_VALUE;
     private double extraLoss;
@@ -44,6 +47,7 @@ public final class LinkedDevice implements Device, Env, Machine {
 
     public LinkedDevice(Port port, Timer clock, long seed, LinkModel model, long wallOffsetMs, Watcher watcher) {
         this.port = port;
+        world = port.env();
         this.clock = clock;
         this.model = model;
         this.wallOffsetMs = wallOffsetMs;
@@ -78,6 +82,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     public void changeAddress() {
         if (!closed) {
             port.move(new Ghost(watcher, clock));
+            world = port.env();
         }
     }
 
@@ -130,7 +135,7 @@ public final class LinkedDevice implements Device, Env, Machine {
         long machineDueNs = Long.MAX_VALUE;
         if (frozenUntilNs <= nowNs) {
             inbound.release(nowNs, toMachine);
-            while (!frozenTasks.isEmpty()) {
+            while (frozenUntilNs != NEVER_FROZEN && !frozenTasks.isEmpty()) {
                 frozenTasks.removeFirst().run();
             }
             if (machine != null && !exchangingKeys) {
@@ -160,7 +165,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     }
 
     private void transmit(Address to, byte[] datagram, int length) {
-        port.env().send(to, datagram, length);
+        world.send(to, datagram, length);
     }
 
     private void deliver(Address from, Reader datagram) {
@@ -209,22 +214,22 @@ public final class LinkedDevice implements Device, Env, Machine {
 
     @Override
     public long nowNs() {
-        return port.env().nowNs();
+        return world.nowNs();
     }
 
     @Override
     public long wallMs() {
-        return port.env().wallMs() + wallOffsetMs;
+        return world.wallMs() + wallOffsetMs;
     }
 
     @Override
     public Random random() {
-        return port.env().random();
+        return world.random();
     }
 
     @Override
     public void post(Runnable task) {
-        port.env().post(() -> {
+        world.post(() -> {
             if (frozenUntilNs > clock.nowNs()) {
                 frozenTasks.add(task);
             } else if (!closed) {
@@ -235,7 +240,7 @@ public final class LinkedDevice implements Device, Env, Machine {
 
     @Override
     public Counters counters() {
-        return port.env().counters();
+        return world.counters();
     }
 
     /** Listens at an address that was given up, for audio that should have stopped. */

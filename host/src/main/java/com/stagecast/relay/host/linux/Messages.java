@@ -61,11 +61,11 @@ public final class Messages {
     }
 
     /** Takes what has arrived, without waiting, and returns how many. */
-    public int receive(Socket socket) {
+    public int receive(int fd) {
         for (int i = 0; i < count; i++) {
             makeRoomToReceive(i);
         }
-        long result = Syscall.RECVMMSG.call(socket.fd(), memory.address(), CAPACITY, Syscall.MSG_DONTWAIT, 0, 0);
+        long result = Syscall.RECVMMSG.call(fd, memory.address(), CAPACITY, Syscall.MSG_DONTWAIT, 0, 0);
         count = (int) Math.max(0, result);
         return count;
     }

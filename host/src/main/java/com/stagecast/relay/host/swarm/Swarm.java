@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.swarm;
 
+import java.util.List;
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
@@ -35,8 +36,8 @@ public final class Swarm extends Loop {
     private static final long FRESH_NS = 2 * Timing.MS;
     private static final long CHORES_FOR_NS = Timing.MS;
 
-    /** A socket and its clients by their IPv4 address, which is 0 for a client that has the socket to itself. */
-    record Port(Socket socket, Int2ObjectMap<SwarmClient> clients) {}
+    /** The key is the client's IPv4 address on a shared socket, and otherwise its socket's descriptor. */
+    record Place(Socket socket, int key, Address address) {}
 
     private record Chore(long askedNs, Runnable work) {}
 
@@ -48,7 +49,7 @@ public final class Swarm extends Loop {
     private final Messages outbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
     private final Reader reader = new Reader(datagram);
-    private final Int2ObjectMap<Port> portsByFd = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<SwarmClient> clientsByKey = new Int2ObjectOpenHashMap<>();
     private final TimerWheel timers = new TimerWheel(nowNs());
     private final AtomicLong worstLagNs = new AtomicLong();
     private final AtomicLong worstChoreWaitNs = new AtomicLong();
@@ -62,7 +63,7 @@ public final class Swarm extends Loop {
     private final Address local;
 
     private final boolean shared;
-    private final Port first;
+    private final Socket first;
     private final int firstPortNumber;
     private int addressesUsed;
     private long drainedNs = nowNs();
@@ -75,11 +76,11 @@ public final class Swarm extends Loop {
         this.epoll = epoll;
         this.local = local.withPort(0);
         this.shared = shared;
-        first = openPort();
-        firstPortNumber = first.socket().localAddress().port();
+        first = openSocket();
+        firstPortNumber = first.localAddress().port();
         if (shared) {
-            first.socket().requestBuffers(SHARED_BUFFER_BYTES);
-            Messages.reportLocalIps(first.socket());
+            first.requestBuffers(SHARED_BUFFER_BYTES);
+            Messages.reportLocalIps(first);
         }
         startThread();
     }
@@ -140,39 +141,41 @@ public final class Swarm extends Loop {
 
     /** Gives the client an address that no other has. */
     Place place(SwarmClient client) {
-        if (shared) {
-            int ip = (int) local.low() + addressesUsed++ % SHARED_IPS;
-            first.clients().put(ip, client);
-            return new Place(first, ip, Address.ipv4(ip, firstPortNumber));
-        }
+        Place place = shared ? nextIp() : nextSocket();
+        clientsByKey.put(place.key(), client);
+        return place;
+    }
+
+    private Place nextIp() {
+        int ip = (int) local.low() + addressesUsed++ % SHARED_IPS;
+        return new Place(first, ip, Address.ipv4(ip, firstPortNumber));
+    }
+
+    private Place nextSocket() {
         try {
-            Port port = openPort();
-            port.clients().put(0, client);
-            return new Place(port, 0, port.socket().localAddress());
+            Socket socket = openSocket();
+            return new Place(socket, socket.fd(), socket.localAddress());
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
     }
 
-    record Place(Port port, int ip, Address address) {}
-
     void vacate(Place place) {
-        place.port().clients().remove(place.ip());
+        clientsByKey.remove(place.key());
         if (!shared) {
-            portsByFd.remove(place.port().socket().fd());
-            place.port().socket().close();
+            place.socket().close();
         }
     }
 
     void send(Place from, Address to, byte[] bytes, int length) {
-        Socket socket = from.port().socket();
+        Socket socket = from.socket();
         if (length > Datagram.MAX_BYTES || (socket.isIpv4() && !to.isIpv4())) {
             refused.increment();
             return;
         }
         outbox.add(to, socket.isIpv4(), bytes, 0, length);
         if (shared) {
-            outbox.sendLastFrom(from.ip());
+            outbox.sendLastFrom(from.key());
         }
         if (!shared || outbox.count() == Messages.CAPACITY) {
             refused.add(outbox.send(socket));
@@ -182,7 +185,7 @@ public final class Swarm extends Loop {
     @Override
     protected long turn() {
         long startNs = nowNs();
-        boolean drained = shared ? receive(first) : receiveFromAll();
+        boolean drained = shared ? receive(first.fd()) : receiveFromAll();
         emptyNs = drained ? startNs : 0;
         runPosted();
         // Timers give way briefly, so that silence is not judged while its end is waiting in the socket.
@@ -190,7 +193,7 @@ public final class Swarm extends Loop {
             timers.expire(nowNs(), this::onTimer);
         }
         runChores();
-        refused.add(outbox.send(first.socket()));
+        refused.add(outbox.send(first));
         long endNs = nowNs();
         worstLagNs.accumulateAndGet(endNs - drainedNs, Math::max);
         if (!drained) {
@@ -212,21 +215,21 @@ public final class Swarm extends Loop {
     private boolean receiveFromAll() {
         int ready = epoll.poll();
         for (int i = 0; i < ready; i++) {
-            Port port = portsByFd.get(epoll.readyFd(i));
-            if (port != null) {
-                receive(port);
+            int fd = epoll.readyFd(i);
+            if (clientsByKey.containsKey(fd)) { // or it has been closed since, and may now be another thread's
+                receive(fd);
             }
         }
         return ready < Epoll.CAPACITY;
     }
 
     /** Returns whether the socket is empty. */
-    private boolean receive(Port port) {
+    private boolean receive(int fd) {
         for (int batch = 0; batch < MAX_BATCHES_PER_SOCKET; batch++) {
-            int count = inbox.receive(port.socket());
+            int count = inbox.receive(fd);
             received.add(count);
             for (int i = 0; i < count; i++) {
-                SwarmClient client = port.clients().get(shared ? inbox.localIp(i) : 0);
+                SwarmClient client = clientsByKey.get(shared ? inbox.localIp(i) : fd);
                 Machine machine = client == null ? null : client.machine();
                 int length = inbox.read(i, datagram);
                 if (client == null || machine == null || length < 0) {
@@ -236,7 +239,7 @@ public final class Swarm extends Loop {
                     tickClient(client);
                 }
             }
-            if (count < Messages.CAPACITY || (!shared && port.clients().isEmpty())) {
+            if (count < Messages.CAPACITY || (!shared && !clientsByKey.containsKey(fd))) {
                 return true;
             }
         }
@@ -248,9 +251,9 @@ public final class Swarm extends Loop {
         long nowNs = nowNs();
         if (nowNs - emptyNs > FRESH_NS && client.machine() != null) {
             if (!shared) {
-                receive(client.port());
+                receive(client.socket().fd());
             } else if (emptyNs != 0) {
-                emptyNs = receive(first) ? nowNs : 0;
+                emptyNs = receive(first.fd()) ? nowNs : 0;
             }
         }
         tickClient(client);
@@ -263,23 +266,23 @@ public final class Swarm extends Loop {
         }
     }
 
-    private Port openPort() throws IOException {
-        Port port = new Port(Socket.udp(shared ? Address.ipv4(0, 0) : local), new Int2ObjectOpenHashMap<>(1));
+    private Socket openSocket() throws IOException {
+        Socket socket = Socket.udp(shared ? Address.ipv4(0, 0) : local);
         if (!shared) {
-            epoll.addOncePerArrival(port.socket());
+            epoll.addOncePerArrival(socket);
         }
-        portsByFd.put(port.socket().fd(), port);
-        return port;
+        return socket;
     }
 
     @Override
     protected void measure() {
-        kernelDrops.set(first.socket().kernelDrops());
+        kernelDrops.set(first.kernelDrops());
     }
 
     @Override
     protected void release() {
-        portsByFd.values().forEach(port -> port.socket().close());
+        List.copyOf(clientsByKey.values()).forEach(SwarmClient::close);
+        first.close();
         epoll.close();
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.swarm;
 
+import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -54,8 +55,8 @@ public final class SwarmClient implements Env {
         }
     }
 
-    Swarm.Port port() {
-        return place.port();
+    Socket socket() {
+        return place.socket();
     }
 
     @Nullable
