@@ -235,10 +235,6 @@ public final class Swarm extends Loop {
                 if (client == null || machine == null || length < 0) {
                     unclaimed.increment();
                 } else {
-                    if (client.uses++ % 512 == 20) {
-                        client.footprint = Footprint.of(machine);
-                    }
-                    client.fetched = Footprint.fetch(client.footprint);
                     deliver(machine, inbox.peer(i), reader.wrap(datagram, length));
                     tickClient(client);
                 }
@@ -252,7 +248,6 @@ public final class Swarm extends Loop {
 
     /** A client that is ticked with its audio still unread would blame its server, and ask for more to be sent. */
     private void onTimer(SwarmClient client) {
-        client.fetched = Footprint.fetch(client.footprint);
         long nowNs = nowNs();
         if (nowNs - emptyNs > FRESH_NS && client.machine() != null) {
             if (!shared) {

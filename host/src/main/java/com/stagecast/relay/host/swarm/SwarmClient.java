@@ -13,10 +13,6 @@ public final class SwarmClient implements Env {
     /** The millisecond for which the timer wheel holds this client. */
     long dueMs = Long.MAX_VALUE;
 
-    Object[] footprint = {};
-    int uses;
-    int fetched;
-
     private final Swarm swarm;
     private Swarm.Place place;
     private @Nullable Machine machine;
