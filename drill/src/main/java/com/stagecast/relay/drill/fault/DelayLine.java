@@ -1,11 +1,10 @@
 package com.stagecast.relay.drill.fault;
 
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Datagrams that wait for their time. Those that are due together leave in the order in which they came. */
 public final class DelayLine {

@@ -1,9 +1,9 @@
 package com.stagecast.relay.host.swarm;
 
-import java.util.List;
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +83,7 @@ public final class Swarm extends Loop {
             first.requestBuffers(SHARED_BUFFER_BYTES);
             Messages.reportLocalIps(first);
         }
+        post(Priority.AUDIO::take); // or a node's audio threads on this host would crowd it out
         startThread();
     }
 
