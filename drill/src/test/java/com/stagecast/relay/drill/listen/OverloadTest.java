@@ -44,26 +44,13 @@ class OverloadTest {
         assertHealthy(show);
     }
 
-    @Test
-    void aNetworkThatIsATenthTooSmallIsSpentOnAudio() {
-        double shareOfNeed = 0.9;
+    @ParameterizedTest
+    @ValueSource(doubles = {0.9, 0.6})
+    void aNetworkThatIsTooSmallIsSpentOnAudio(double shareOfNeed) {
         Show show = behindABottleneck(shareOfNeed);
 
         show.run(10_000);
         assertThat(meanPlayed(show)).isGreaterThan(500 * shareOfNeed * 0.75);
-        assertThat(show.moves()).isLessThan(show.phones.size() / 50);
-
-        show.loses = (_, _, _) -> false;
-        show.run(3000);
-        assertHealthy(show);
-    }
-
-    /** The share played meanwhile misses its goal: see journal/overload-at-the-last-hop.md. */
-    @Test
-    void aNetworkThatIsFarTooSmallMovesFewAndIsRecoveredFrom() {
-        Show show = behindABottleneck(0.6);
-
-        show.run(10_000);
         assertThat(show.moves()).isLessThan(show.phones.size() / 50);
 
         show.loses = (_, _, _) -> false;

@@ -50,6 +50,9 @@ final class Show {
     /** Sees every datagram first, and loses those for which it is true. */
     Filter loses = (_, _, _) -> false;
 
+    /** What lies between all the servers and all the phones, if anything. */
+    Bottleneck bottleneck;
+
     boolean talking = true;
     int frameUs = 20_000;
     int frameBytes = 80;
@@ -225,8 +228,11 @@ final class Show {
                 : delayNs -> world.after(delayNs, () -> receiver.onArrival(from, datagram, phone != null));
         if (phone == null) {
             arrive.accept(LAN_NS);
-        } else {
-            phone.carry(byAddress.containsKey(from), datagram, arrive);
+            return;
+        }
+        long queuedNs = bottleneck == null ? 0 : bottleneck.admit(datagram);
+        if (queuedNs != Bottleneck.DROPPED) {
+            phone.carry(byAddress.containsKey(from), datagram, linkNs -> arrive.accept(queuedNs + linkNs));
         }
     }
 }

@@ -159,7 +159,7 @@ final class Admission {
     }
 
     private boolean isFull(long nowNs) {
-        return seats.isFull() || fanOut.isBehind(nowNs);
+        return seats.isFull() || fanOut.isBehind(nowNs) || fanOut.congestion.isSaturated(nowNs);
     }
 
     private @Nullable Checked check(JoinRequest request, long wallMs) {

@@ -17,7 +17,9 @@ import java.util.Random;
 final class Broadcast {
     private static final long USUAL_FRAME_NS = 20 * Timing.MS;
     private static final long LONGEST_FRAME_NS = 120 * Timing.MS;
-    private static final long LONGEST_BUNDLE_NS = 60 * Timing.MS;
+
+    /** Every size of bundle divides this. */
+    private static final int PHASES = 12;
 
     /** How late a frame may come from upstream before a beacon goes in its place. */
     private static final long GRACE_NS = 15 * Timing.MS;
@@ -56,7 +58,7 @@ final class Broadcast {
         this.fanOut = fanOut;
         this.bundling = bundling;
         roomKey = Keys.random(random, Keys.BYTES);
-        nextPhase = random.nextInt(6);
+        nextPhase = random.nextInt(PHASES);
     }
 
     boolean isFeedAlive() {
@@ -76,7 +78,7 @@ final class Broadcast {
             }
         }
         boolean plays = kind != Wave.Kind.STANDING_BY;
-        Wave wave = new Wave(this, kind, plays ? nextPhase++ % 6 : 0);
+        Wave wave = new Wave(this, kind, plays ? nextPhase++ % PHASES : 0);
         wave.next = backlog.end();
         wave.dueNs = plays ? nowNs + promiseNs(nowNs) : Long.MAX_VALUE;
         wave.add(seat);
@@ -163,11 +165,12 @@ final class Broadcast {
         long from = Math.max(wave.next, backlog.start());
         boolean chained = true;
         boolean late = from < end && nowNs - backlog.get(from).captureNs() > LATE_NS && fanOut.isBehind(nowNs);
-        if (late) {
-            // One full datagram is all there is time for, and the newest frames are the ones that can still be played.
-            long kept = firstThatFits(from, end);
+        int leftOut = fanOut.congestion.framesToLeaveOut(nowNs);
+        if (late || (leftOut > 0 && from < end)) {
+            // One datagram is all there is time or room for, and the newest frames can still be played.
+            long kept = late ? firstThatFits(from, end) : Math.min(end - 1, from + leftOut);
             chained = kept == from;
-            fanOut.skipped.add((kept - from) * wave.seats.size());
+            (late ? fanOut.skipped : fanOut.thinned).add((kept - from) * wave.seats.size());
             from = kept;
         } else if (wave.kind == Wave.Kind.REPEATING && !isLull(nowNs)) {
             from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
@@ -235,7 +238,8 @@ final class Broadcast {
     }
 
     private int bundle() {
-        return Math.clamp(LONGEST_BUNDLE_NS / frameNs, 1, bundling.frames());
+        long longestNs = Math.max(Bundling.MAX_FRAMES, bundling.frames()) * USUAL_FRAME_NS;
+        return Math.clamp(longestNs / frameNs, 1, bundling.frames());
     }
 
     private long holdNs() {

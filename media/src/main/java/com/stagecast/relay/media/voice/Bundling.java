@@ -4,7 +4,10 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 
-/** Chooses how many frames share a datagram: one while the server has time to spare, and up to three as it fills. */
+/**
+ * Chooses how many frames share a datagram: one while the server has time to spare, up to three as it fills, and up to
+ * six under the network's {@link Ceiling}.
+ */
 final class Bundling {
     static final int MAX_FRAMES = 3;
 
@@ -20,10 +23,18 @@ final class Bundling {
     /** Longer than a pause for breath, in which any server is idle. */
     private static final long EASE_AFTER_NS = 3 * Timing.SECOND;
 
+    /** What a queue in the network is given to empty, once bundles are at their largest. */
+    private static final long DRAIN_NS = 2 * Timing.SECOND;
+
     private final Env env;
     private final boolean forced;
     private final Counter gauge;
+    private final Counter listeners;
+    private final Counter overruns;
+    private final Ceiling ceiling = new Ceiling();
     private int frames;
+    private int framesForCpu;
+    private long deepestSinceNs;
     private double load;
     private long raisedNs;
     private long tightNs;
@@ -32,7 +43,10 @@ final class Bundling {
         this.env = env;
         forced = options.framesPerDatagram() > 0;
         gauge = env.counters().get("frames_per_datagram");
-        set(Math.max(1, options.framesPerDatagram()));
+        listeners = env.counters().get("listeners");
+        overruns = env.counters().get("network_overruns_total");
+        framesForCpu = Math.max(1, options.framesPerDatagram());
+        set(framesForCpu);
     }
 
     /** How many frames to wait for. */
@@ -45,7 +59,7 @@ final class Bundling {
     }
 
     boolean isAtMost() {
-        return forced || frames == MAX_FRAMES;
+        return forced || frames >= MAX_FRAMES;
     }
 
     /** Whether the server is all but full, with nothing more to gain by bundling. */
@@ -53,19 +67,36 @@ final class Bundling {
         return isAtMost() && load > FULL_LOAD;
     }
 
+    /** The network has been sent too much. */
+    void onOverrun(long nowNs) {
+        if (ceiling.onOverrun(listeners.value(), frames, nowNs)) {
+            overruns.increment();
+        }
+    }
+
+    /** Whether the network has nothing more to gain by bundling. */
+    boolean isDeepest(long nowNs) {
+        return nowNs - deepestSinceNs >= DRAIN_NS;
+    }
+
     void adapt(long nowNs) {
         load = env.load();
-        if (forced) {
-            return;
+        if (!forced) {
+            adaptToLoad(nowNs);
+            set(Math.max(framesForCpu, ceiling.framesFor(listeners.value(), nowNs)));
+            deepestSinceNs = frames == Ceiling.MOST_FRAMES ? deepestSinceNs : nowNs;
         }
+    }
+
+    private void adaptToLoad(long nowNs) {
         if (load > RAISE_ABOVE_LOAD && frames < MAX_FRAMES && nowNs - raisedNs >= RAISE_AFTER_NS) {
-            set(frames + 1);
+            framesForCpu = frames + 1;
             raisedNs = nowNs;
         }
-        if (frames == 1 || load * frames >= EASE_BELOW_LOAD * (frames - 1)) {
+        if (framesForCpu == 1 || load * frames >= EASE_BELOW_LOAD * (framesForCpu - 1)) {
             tightNs = nowNs;
         } else if (nowNs - tightNs >= EASE_AFTER_NS) {
-            set(frames - 1);
+            framesForCpu--;
             tightNs = nowNs;
         }
     }

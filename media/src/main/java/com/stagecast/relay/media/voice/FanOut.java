@@ -21,6 +21,9 @@ final class FanOut {
     /** Deliveries that the server had no time for. */
     final Counter skipped;
 
+    /** Deliveries that the network had no room for. */
+    final Counter thinned;
+
     final Congestion congestion;
 
     private final Env env;
@@ -43,7 +46,8 @@ final class FanOut {
         deliveries = env.counters().get("deliveries_total");
         datagrams = env.counters().get("audio_datagrams_total");
         skipped = env.counters().dropped("no_time_to_send");
-        congestion = new Congestion(env.counters());
+        thinned = env.counters().dropped("network_full");
+        congestion = new Congestion(env.counters(), bundling);
         beacons = env.counters().get("beacons_total");
     }
 

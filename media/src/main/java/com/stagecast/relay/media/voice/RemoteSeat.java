@@ -45,6 +45,7 @@ final class RemoteSeat extends Seat {
     private long coverEndNs;
     private int missed;
     private long missedAtNs;
+    private long queueReportedNs;
     private boolean wantsRepeats;
     private @Nullable Address challenged;
     private long challenge;
@@ -146,6 +147,7 @@ final class RemoteSeat extends Seat {
     }
 
     private void onPing(Request.Ping ping, long nowNs) {
+        onQueueReport(ping.queuedMs(), nowNs);
         welcome = null;
         leaseEndNs = nowNs + LEASE_NS;
         wantsRepeats = ping.wantsRepeats();
@@ -158,6 +160,7 @@ final class RemoteSeat extends Seat {
         place(nowNs);
         Reply.Standby advice = null;
         if (state == State.SEATED) {
+            onLossReport(ping.missed(), nowNs);
             if (standby == null || !standby.node().equals(ping.standby())) {
                 setStandby(server.standbys.linkTo(ping.standby()));
             }
@@ -169,7 +172,10 @@ final class RemoteSeat extends Seat {
 
     private void onCover(Request.Cover cover, long nowNs) {
         long coverNs = Request.COVER_MS * Timing.MS;
-        if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
+        if (!mayPlay(nowNs)) {
+            server.env.counters().dropped("cover_while_congested").increment();
+            catchUp(Mark.NONE, nowNs);
+        } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
             coverEndNs = nowNs + coverNs;
             place(nowNs);
             catchUp(cover.after(), nowNs);
@@ -177,14 +183,33 @@ final class RemoteSeat extends Seat {
         }
     }
 
-    private void onResend(Request.Resend resend, long nowNs) {
+    /** A second stream for everybody would keep a full network full, so it is then rationed. */
+    private boolean mayPlay(long nowNs) {
+        boolean plays = wave != null && wave.kind != Wave.Kind.STANDING_BY;
+        return plays || server.fanOut.congestion.mayCover(nowNs);
+    }
+
+    private void onQueueReport(int queuedMs, long nowNs) {
+        if (nowNs - queueReportedNs >= Congestion.QUEUE_REPORT_NS) {
+            queueReportedNs = welcome == null ? nowNs : 0; // the first ping is not part of the rhythm
+            if (state == State.SEATED) {
+                server.fanOut.congestion.onQueueReport(queuedMs, nowNs);
+            }
+        }
+    }
+
+    private void onLossReport(int missedInAll, long nowNs) {
         long most = Math.min(nowNs - missedAtNs, Timing.SECOND) * Congestion.MISSED_PER_SECOND / Timing.SECOND;
-        long fresh = Math.clamp((long) resend.missed() - missed, 0, most);
+        long fresh = Math.clamp((long) missedInAll - missed, 0, most);
         if (fresh > 0) {
-            missed = resend.missed();
+            missed = missedInAll;
             missedAtNs = nowNs;
             server.fanOut.congestion.onMissed(fresh, nowNs);
         }
+    }
+
+    private void onResend(Request.Resend resend, long nowNs) {
+        onLossReport(resend.missed(), nowNs);
         if (server.fanOut.isBusy(nowNs)) {
             server.env.counters().dropped("resend_while_busy").increment();
         } else {

@@ -20,8 +20,17 @@ public sealed interface Request {
      * @param wantsRepeats whether each datagram should also carry the frames before it
      * @param standby the name of its standby, or empty if it needs one
      * @param avoid the name of a server that has just failed it, or empty
+     * @param queuedMs how much longer than the quickest its last audio took
+     * @param missed as in {@link Resend}; a client may leave out both this and {@code queuedMs}
      */
-    record Ping(long askedNs, boolean wantsSeat, boolean wantsRepeats, String standby, String avoid)
+    record Ping(
+            long askedNs,
+            boolean wantsSeat,
+            boolean wantsRepeats,
+            String standby,
+            String avoid,
+            int queuedMs,
+            int missed)
             implements Request {
         @Override
         public Writer write(Writer out) {
@@ -30,7 +39,9 @@ public sealed interface Request {
                     .bool(wantsSeat)
                     .bool(wantsRepeats)
                     .text(standby)
-                    .text(avoid);
+                    .text(avoid)
+                    .varint(queuedMs)
+                    .varint(missed);
         }
     }
 
@@ -82,7 +93,7 @@ public sealed interface Request {
 
     static Request read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Ping(in.varint(), in.bool(), in.bool(), in.text(), in.text());
+            case 1 -> new Ping(in.varint(), in.bool(), in.bool(), in.text(), in.text(), optional(in), optional(in));
             case 2 -> new Resend(Mark.read(in), Mark.read(in), in.count());
             case 3 -> new Cover(Mark.read(in));
             case 4 -> new Rest();
@@ -90,5 +101,9 @@ public sealed interface Request {
             case 6 -> new Leave();
             default -> throw new MalformedException("unknown request of a listener");
         };
+    }
+
+    private static int optional(Reader in) {
+        return in.remaining() == 0 ? 0 : in.count();
     }
 }

@@ -36,7 +36,7 @@ class ListenWireTest {
                         new Reply.Pending())
                 .forEach(reply -> check(reply, Reply::write, Reply::read));
         List.of(
-                        new Request.Ping(1, true, false, "voice-2", ""),
+                        new Request.Ping(1, true, false, "voice-2", "", 70, 3),
                         new Request.Resend(Mark.NONE, MARK, 4),
                         new Request.Cover(MARK),
                         new Request.Rest(),

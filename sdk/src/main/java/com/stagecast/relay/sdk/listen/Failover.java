@@ -244,6 +244,9 @@ final class Failover {
             coversUnanswered = 0;
             coverAtNs = coveredNs;
         }
+        if (!answered && gate.jam.isOn(nowNs) && coveredNs != 0) {
+            coverAtNs = Math.max(coverAtNs, coveredNs + 2 * gate.jam.waitNs(nowNs));
+        }
         if (nowNs >= coverAtNs + (answered ? RENEW_COVER_NS : 0)) {
             standby.send(new Request.Cover(gate.mark()));
             coveredNs = nowNs;

@@ -46,6 +46,8 @@ final class Gate {
 
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
+    final Jam jam = new Jam();
+
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
@@ -107,6 +109,7 @@ final class Gate {
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
+        jam.onAudio(nowNs - sentNs, nowNs);
         boolean missedOne = played > 0
                 && head.previous().isAfter(from.seen)
                 && head.previous().isAfter(mark());

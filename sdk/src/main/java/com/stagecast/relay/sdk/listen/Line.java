@@ -54,6 +54,7 @@ final class Line {
     final Address address;
     final long dialedNs;
     final PeerClock clock = new PeerClock();
+    final QueueDelay queue = new QueueDelay();
 
     /** The last frame that this server has sent or announced in time. */
     Mark newest = Mark.NONE;
@@ -62,12 +63,15 @@ final class Line {
     Mark seen = Mark.NONE;
 
     private final Env env;
+    private final Jam jam;
     private String server;
     private String cell = "";
     private @Nullable Dialer dialer;
     private @Nullable Session session;
     private @Nullable AudioKeys keys;
     private long helloNs;
+    private long repeatAtNs;
+    private long pingedNs;
     private long heardNs;
     private long pongedNs;
     private long busyUntilNs;
@@ -93,8 +97,9 @@ final class Line {
     private boolean late;
 
     /** Dials a voice server of the cluster: the named one, or whichever has the address if the name is empty. */
-    Line(Env env, Trust trust, Address address, String server, Dialer.Greeting greeting) {
+    Line(Env env, Jam jam, Trust trust, Address address, String server, Dialer.Greeting greeting) {
         this.env = env;
+        this.jam = jam;
         this.address = address;
         this.server = server;
         Dialer call = new Dialer(
@@ -265,6 +270,7 @@ final class Line {
                 heardNs = helloNs;
                 rttNs = Math.max(0, helloNs - Math.max(dialedNs, busyUntilNs));
                 lastRttNs = rttNs;
+                repeatAtNs = 0;
             }
         }
     }
@@ -312,6 +318,7 @@ final class Line {
             return;
         }
         stampUs = datagramStampUs;
+        queue.onArrival(stampUs, nowNs);
         heardNs = nowNs;
         audioNs = nowNs;
         promising = head.nextMs() > 0;
@@ -346,11 +353,12 @@ final class Line {
     }
 
     boolean isPingDue(long nowNs) {
-        return keys != null && nowNs >= pingAtNs;
+        return keys != null && nowNs >= pingDueNs(nowNs);
     }
 
     void ping(Request.Ping ping, long nowNs) {
         send(ping);
+        pingedNs = nowNs;
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
         // On a lossy link that still brings audio, a burst must not outlast the lease.
         long longestNs = missed > 0 && isSound(nowNs) ? LOSSY_PING_AGAIN_NS : LONGEST_PING_AGAIN_NS;
@@ -361,10 +369,18 @@ final class Line {
 
     /** Repeats the handshake if it is due, and returns when that or a ping is next due. */
     long onTick() {
+        long nowNs = env.nowNs();
         if (dialer == null) {
-            return pingAtNs;
+            return pingDueNs(nowNs);
         }
-        return env.nowNs() < busyUntilNs ? busyUntilNs : dialer.onTick();
+        if (nowNs >= Math.max(busyUntilNs, repeatAtNs)) {
+            repeatAtNs = Math.max(dialer.onTick(), nowNs + jam.waitNs(nowNs));
+        }
+        return Math.max(busyUntilNs, repeatAtNs);
+    }
+
+    private long pingDueNs(long nowNs) {
+        return jam.isOn(nowNs) && pingedNs != 0 ? Math.max(pingAtNs, pingedNs + jam.waitNs(nowNs)) : pingAtNs;
     }
 
     /** Before the hello there is no session, and nothing goes. */

@@ -121,7 +121,7 @@ final class Lines {
     /** Renews the leases, and returns when to call again. */
     long onTick(long nowNs) {
         boolean wantsRepeats = gate.wantsRepeats(nowNs);
-        long deadAfterNs = (gate.isLossy(nowNs) ? 3 : 1) * STANDBY_DEAD_AFTER_NS;
+        long deadAfterNs = (gate.isLossy(nowNs) ? 3 : 1) * STANDBY_DEAD_AFTER_NS + 2 * gate.jam.waitNs(nowNs);
         if (former != null && nowNs >= formerUntilNs) {
             hangUp(former);
             former = null;
@@ -141,17 +141,25 @@ final class Lines {
         if (server != null) {
             if (server.isPingDue(nowNs)) {
                 String name = standby == null ? "" : standby.server();
-                server.ping(new Request.Ping(nowNs, true, wantsRepeats, name, failed), nowNs);
+                server.ping(
+                        new Request.Ping(
+                                nowNs, true, wantsRepeats, name, failed, queuedMs(server, nowNs), server.missed()),
+                        nowNs);
             }
             dueNs = Math.min(dueNs, server.onTick());
         }
         if (standby != null) {
             if (standby.isPingDue(nowNs)) {
-                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, "", ""), nowNs);
+                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, "", "", 0, 0), nowNs);
             }
             dueNs = Math.min(dueNs, standby.onTick());
         }
         return dueNs;
+    }
+
+    /** One who joined during a jam has never seen the path any quicker, but knows that it is too slow. */
+    private int queuedMs(Line line, long nowNs) {
+        return Math.max(line.queue.ms(), gate.jam.isOn(nowNs) ? (int) (Jam.SLOW_NS / Timing.MS) : 0);
     }
 
     private static void hangUp(@Nullable Line line) {

@@ -57,7 +57,7 @@ public final class ListenerMachine implements Machine {
         gate = new Gate(env);
         lines = new Lines(env, gate);
         failover = new Failover(gate);
-        search = new Search(env, relay, token, options, this::onSetback);
+        search = new Search(env, gate.jam, relay, token, options, this::onSetback);
     }
 
     public ListenerState state() {
@@ -116,7 +116,7 @@ public final class ListenerMachine implements Machine {
             line = dialled != null && dialled.id == id ? dialled : line;
             dueNs = 0;
             if (type == Datagram.ROUTE) {
-                search.onRoute(type, id, in);
+                search.onRoute(from, type, id, in);
             } else if (line == null) {
                 env.counters().dropped("unknown_session").increment();
             } else if (type == Datagram.SEALED) {

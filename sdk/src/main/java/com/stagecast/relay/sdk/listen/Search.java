@@ -47,6 +47,7 @@ final class Search implements Locator.Events {
     private static final long JOIN_SETTLES_NS = 10 * Timing.SECOND;
 
     private final Env env;
+    private final Jam jam;
     private final Relay relay;
     private final String token;
     private final Locator locator;
@@ -79,8 +80,9 @@ final class Search implements Locator.Events {
     }
 
     /** The callback takes each setback's cause, and whether it is final. */
-    Search(Env env, Relay relay, String token, ListenerOptions options, BiConsumer<Cause, Boolean> onSetback) {
+    Search(Env env, Jam jam, Relay relay, String token, ListenerOptions options, BiConsumer<Cause, Boolean> onSetback) {
         this.env = env;
+        this.jam = jam;
         this.relay = relay;
         this.token = token;
         this.onSetback = onSetback;
@@ -117,7 +119,9 @@ final class Search implements Locator.Events {
     /** Dials a server of the cell with the ticket. Null without one. */
     @Nullable
     Line dial(Reply.Standby standby) {
-        return ticket == null ? null : new Line(env, relay.trust(), standby.address(), standby.name(), greet(true));
+        return ticket == null
+                ? null
+                : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true));
     }
 
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
@@ -144,8 +148,8 @@ final class Search implements Locator.Events {
         pursue(Goal.NONE, null, 0);
     }
 
-    void onRoute(int type, long nonce, Reader in) {
-        locator.onDatagram(type, nonce, in);
+    void onRoute(Address from, int type, long nonce, Reader in) {
+        locator.onDatagram(from, type, nonce, in);
     }
 
     /** The dialled server has welcomed us, and its line is now the caller's. */
@@ -212,6 +216,7 @@ final class Search implements Locator.Events {
             onSetback.accept(Cause.UNREACHABLE, false);
             dialNext(0);
         }
+        locator.slowDown(jam.waitNs(nowNs));
         long dueNs = Math.min(askAtNs, locator.onTick());
         if (line == null) {
             return dueNs;
@@ -226,11 +231,15 @@ final class Search implements Locator.Events {
     public void onServers(String serversCell, List<Address> servers) {
         unknownRoomSinceNs = 0;
         candidateCell = serversCell;
-        boolean useless = goal == Goal.ANOTHER_CELL && serversCell.equals(cell);
+        long nowNs = env.nowNs();
+        // A cell whose door is no quicker than our own server is behind the same queue.
+        boolean noBetter = serversCell.equals(cell) || (jam.isOn(nowNs) && locator.answerNs() >= Jam.SLOW_NS);
+        boolean useless = goal == Goal.ANOTHER_CELL && noBetter;
+        jam.onAnswer(locator.answerNs(), nowNs);
         candidates = useless
                 ? List.of()
                 : servers.stream().filter(server -> !server.equals(skipped)).collect(Collectors.toList());
-        offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, env.nowNs() - askedNs);
+        offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, nowNs - askedNs);
         dialNext(0);
     }
 
@@ -280,7 +289,7 @@ final class Search implements Locator.Events {
             failures++;
             return;
         }
-        line = new Line(env, relay.trust(), candidates.get(0), "", greet(usesTicket()));
+        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(usesTicket()));
         busyAnswersShown = 0;
         candidates = candidates.subList(1, candidates.size());
     }
@@ -301,12 +310,15 @@ final class Search implements Locator.Events {
         long helloWaitNs = dialled.isHelloAnswered() ? ANSWER_WAIT_NS : FIRST_ANSWER_WAIT_NS + dialled.rttNs();
         long waitNs = dialled.hasSaidHello() ? helloWaitNs : offerWaitNs;
         // After failures the network is more likely lossy than the server dead, and an abandoned join costs a seat.
-        long patientNs = Math.max(dialled.heardNs(), dialled.busyUntilNs()) + waitNs * (1 + Math.min(failures, 2));
+        waitNs = Math.max(waitNs * (1 + Math.min(failures, 2)), 2 * jam.waitNs(env.nowNs()));
+        long patientNs = Math.max(dialled.heardNs(), dialled.busyUntilNs()) + waitNs;
         return Math.min(patientNs, Math.max(dialled.dialedNs, dialled.busyUntilNs()) + Acceptor.COOKIE_PERIOD_NS);
     }
 
     private long pauseNs(long atLeastNs) {
-        return atLeastNs + Jitter.below(env, Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8)));
+        long jamNs = ticket == null ? 0 : 3 * jam.waitNs(env.nowNs());
+        long scatterNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
+        return Math.max(atLeastNs, jamNs) + Jitter.below(env, Math.max(scatterNs, jamNs));
     }
 
     private void hangUp() {

@@ -12,7 +12,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,8 @@ public final class Locator {
     private String preferredCell = "";
     private int failures;
     private long waryUntilNs;
+    private long leastRoundNs;
+    private long answerNs;
     private @Nullable Attempt attempt;
     private long dueNs = Long.MAX_VALUE;
 
@@ -66,6 +70,7 @@ public final class Locator {
     private static final class Attempt {
         final long nonce;
         final long startedNs;
+        final Map<Address, Long> askedNs = new HashMap<>();
         long roundNs = FIRST_ROUND_NS;
         int rounds;
         int questions;
@@ -110,6 +115,16 @@ public final class Locator {
         avoidUntilNs = env.nowNs() + AVOID_FOR_NS;
     }
 
+    /** Asks one door at a time, and waits this long for each; 0 goes back to the usual pace. */
+    public void slowDown(long roundNs) {
+        leastRoundNs = roundNs;
+    }
+
+    /** How long the door that answered last took, from the last time that it was asked. */
+    public long answerNs() {
+        return answerNs;
+    }
+
     public void stop() {
         purpose = null;
         attempt = null;
@@ -117,7 +132,7 @@ public final class Locator {
     }
 
     /** Takes a datagram whose type and nonce have been read, and ignores any that is not for the current attempt. */
-    public void onDatagram(int type, long nonce, Reader in) {
+    public void onDatagram(Address from, int type, long nonce, Reader in) {
         Attempt current = attempt;
         if (type != Datagram.ROUTE || current == null || nonce != current.nonce) {
             return;
@@ -126,6 +141,7 @@ public final class Locator {
         if (route instanceof Route.Unknown unknown) {
             current.refusal = current.refusal == Reason.NO_SUCH_ROOM ? current.refusal : unknown.reason();
         } else if (route instanceof Route.Seats seats && purpose != Locate.Purpose.SPEAK) {
+            answerNs = env.nowNs() - current.askedNs.getOrDefault(from, current.startedNs);
             onSeats(current, seats);
         } else if (route instanceof Route.Brokers brokers && purpose == Locate.Purpose.SPEAK) {
             stop();
@@ -162,7 +178,7 @@ public final class Locator {
             waryUntilNs = env.nowNs() + WARY_FOR_NS;
         }
         current.rounds++;
-        dueNs = env.nowNs() + current.roundNs;
+        dueNs = env.nowNs() + Math.max(current.roundNs, leastRoundNs);
         if (shortlist == null) {
             askDoors(current);
             current.roundNs = current.roundNs * 3 / 2;
@@ -193,7 +209,7 @@ public final class Locator {
 
     /** Doors that have lately been silent are more likely behind a full network than dead, and more questions hurt. */
     private boolean isWary() {
-        return env.nowNs() < waryUntilNs;
+        return env.nowNs() < waryUntilNs || leastRoundNs > 0;
     }
 
     private void onSeats(Attempt current, Route.Seats seats) {
@@ -202,7 +218,7 @@ public final class Locator {
             current.shortlist = new Shortlist(avoidedLast(seats.referrals()));
             current.rounds = 1;
             current.roundNs = Math.min(LONGEST_ROUND_NS, SHORTEST_ROUND_NS + (now - current.startedNs) * 3 / 2);
-            dueNs = now + current.roundNs;
+            dueNs = now + Math.max(current.roundNs, leastRoundNs);
             learnedDoors = seats.referrals().stream()
                     .flatMap(referral -> referral.doors().stream().limit(2))
                     .collect(Collectors.toList());
@@ -244,6 +260,7 @@ public final class Locator {
     private void ask(Attempt current, Address door, Locate.Step step) {
         if (purpose != null) {
             Writer out = new Locate(purpose, step, room, preferredCell).write(new Writer(), current.nonce);
+            current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());
         }
     }

@@ -48,8 +48,8 @@ final class BrokerSearch implements Locator.Events {
         }
     }
 
-    void onDatagram(int type, long id, Reader datagram) {
-        locator.onDatagram(type, id, datagram);
+    void onDatagram(Address from, int type, long id, Reader datagram) {
+        locator.onDatagram(from, type, id, datagram);
     }
 
     long onTick(boolean needed) {

@@ -141,7 +141,7 @@ public final class SpeakerMachine implements Machine {
                     return;
                 }
             }
-            search.onDatagram(type, id, datagram);
+            search.onDatagram(from, type, id, datagram);
         } catch (MalformedException e) {
             env.counters().dropped("malformed").increment();
         }

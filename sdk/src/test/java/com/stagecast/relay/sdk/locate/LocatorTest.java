@@ -172,7 +172,7 @@ class LocatorTest {
 
         @Override
         public void onDatagram(Address from, Reader in) {
-            locator.onDatagram(in.u8(), in.u64(), in);
+            locator.onDatagram(from, in.u8(), in.u64(), in);
         }
 
         @Override

@@ -1,0 +1,54 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * Whether the listener's datagrams are standing in a long queue. Then silence does not mean loss, and whatever is sent
+ * again joins the same queue: a crowd that asks for help at the usual pace keeps it full for good. So while this lasts,
+ * nothing is repeated sooner than its answer could have come.
+ */
+final class Jam {
+    /** No link on which audio can be played takes this long. */
+    static final long SLOW_NS = 330 * Timing.MS;
+
+    private static final long REMEMBER_NS = 3 * Timing.SECOND;
+    private static final long LONGEST_WAIT_NS = 2 * Timing.SECOND;
+
+    /** A device that has stalled reads old audio too, but all at once. */
+    private static final long BACKLOG_NS = 50 * Timing.MS;
+
+    private long slowSinceNs;
+    private long slowNs;
+    private long waitNs;
+    private long untilNs;
+
+    /** Audio has come after this long on its way. If it is prompt, whatever is slow is not the whole path. */
+    void onAudio(long delayNs, long nowNs) {
+        if (delayNs < SLOW_NS) {
+            untilNs = 0;
+            slowSinceNs = 0;
+        } else if (slowSinceNs == 0 || nowNs - slowNs > REMEMBER_NS) {
+            slowSinceNs = nowNs;
+        } else if (nowNs - slowSinceNs >= BACKLOG_NS) {
+            onAnswer(delayNs, nowNs);
+        }
+        slowNs = nowNs;
+    }
+
+    /** An answer has come this long after its question. */
+    void onAnswer(long delayNs, long nowNs) {
+        if (delayNs >= SLOW_NS) {
+            waitNs = Math.min(LONGEST_WAIT_NS, 3 * delayNs);
+            untilNs = nowNs + REMEMBER_NS;
+        }
+    }
+
+    boolean isOn(long nowNs) {
+        return nowNs < untilNs;
+    }
+
+    /** The least time between repeats: 0 unless there is a jam. */
+    long waitNs(long nowNs) {
+        return isOn(nowNs) ? waitNs : 0;
+    }
+}
