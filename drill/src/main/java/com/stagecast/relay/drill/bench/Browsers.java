@@ -26,21 +26,25 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Listeners that come in as browsers do. One that is refused tries again a second later. */
 @SuppressWarnings("FutureReturnValueIgnored") // a listener that fails shows as frames that did not arrive
 final class Browsers implements AutoCloseable {
     private static final int FRAME_HEADER_BYTES = 28;
+    private static final long NAP_NS = 250_000;
 
     private final DtlsIdentity identity = new DtlsIdentity();
     private final URI server;
@@ -59,7 +63,9 @@ final class Browsers implements AutoCloseable {
                 .sslContext(tls.context())
                 .build();
         sockets = new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory("sockets", true), NioIoHandler.newFactory());
+                threads,
+                new DefaultThreadFactory("sockets", true),
+                NioIoHandler.newFactory(SelectorProvider.provider(), () -> Browsers::pollOrNap));
     }
 
     void listenByWhep(String token, Swarm swarm, Ear ear) {
@@ -123,6 +129,15 @@ final class Browsers implements AutoCloseable {
         } catch (SdpException e) {
             throw new IllegalStateException("the server's answer is unreadable", e);
         }
+    }
+
+    /** A thread that slept on its sockets would be woken at the server's cost, as no client across a network is. */
+    private static int pollOrNap(IntSupplier poll, boolean hasTasks) throws Exception {
+        int ready = poll.get();
+        if (ready == 0 && !hasTasks) {
+            LockSupport.parkNanos(NAP_NS);
+        }
+        return ready;
     }
 
     private static void later(Runnable retry) {

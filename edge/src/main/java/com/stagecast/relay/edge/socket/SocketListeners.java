@@ -9,11 +9,16 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,9 @@ final class SocketListeners {
 
     private static final long BEHIND_COUNTS_FOR_NS = 200_000_000;
     private static final int BUSY_RETRY_MS = 1000;
+
+    /** All that can be in time at once, if they are of the shortest kind, 2.5 ms. */
+    private static final int MAX_WAITING_FRAMES = 160;
 
     private final Env env;
     private final LocalListeners seats;
@@ -56,6 +64,7 @@ final class SocketListeners {
     private final class Crowd {
         final long room;
         final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+        final BlockingQueue<Frame> waiting = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
         final LocalListeners.Handle watch;
         long ageNs;
 
@@ -64,25 +73,51 @@ final class SocketListeners {
             watch = seats.watch(room, frame -> {
                 long postedNs = env.nowNs();
                 ageNs = postedNs - frame.captureNs();
-                first.eventLoop().execute(() -> fanOut(frame, first.alloc().directBuffer(), postedNs));
+                if (waiting.offer(frame)) {
+                    first.eventLoop().execute(() -> fanOut(first.alloc(), postedNs));
+                } else {
+                    env.counters().dropped("socket_no_time").add(channels.size());
+                }
             });
         }
 
-        private void fanOut(Frame frame, ByteBuf message, long postedNs) {
+        /** Frames that have had to wait share a TLS record and a system call, so a thread that is behind catches up. */
+        private void fanOut(ByteBufAllocator allocator, long postedNs) {
             if (env.nowNs() - postedNs > BEHIND_NS) {
                 behindUntilNs = env.nowNs() + BEHIND_COUNTS_FOR_NS;
             }
-            message.writeLong(frame.grant()).writeLong(frame.sequence()).writeLong(frame.captureNs() / 1000);
-            message.writeInt(frame.durationUs()).writeBytes(frame.payload());
-            for (Channel channel : channels) {
-                if (frame.isTooOld(env.nowNs())) {
+            List<Frame> frames = new ArrayList<>();
+            if (waiting.drainTo(frames) > 0) {
+                List<Audio> batch =
+                        frames.stream().map(frame -> Audio.of(frame, allocator)).toList();
+                channels.forEach(channel -> send(channel, batch));
+                batch.forEach(audio -> audio.message().release());
+            }
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // a failure reaches the pipeline, which closes the channel
+        private void send(Channel channel, List<Audio> batch) {
+            if (!channel.isWritable()) {
+                stalled.add(batch.size());
+                return;
+            }
+            for (Audio audio : batch) {
+                if (audio.frame().isTooOld(env.nowNs())) {
                     tooOld.increment();
                 } else {
-                    boolean sent = Backlog.offer(channel, new BinaryWebSocketFrame(message.retainedDuplicate()));
-                    (sent ? delivered : stalled).increment();
+                    channel.write(new BinaryWebSocketFrame(audio.message().retainedDuplicate()), channel.voidPromise());
+                    delivered.increment();
                 }
             }
-            message.release();
+            channel.flush();
+        }
+    }
+
+    private record Audio(Frame frame, ByteBuf message) {
+        static Audio of(Frame frame, ByteBufAllocator allocator) {
+            ByteBuf message = allocator.directBuffer();
+            message.writeLong(frame.grant()).writeLong(frame.sequence()).writeLong(frame.captureNs() / 1000);
+            return new Audio(frame, message.writeInt(frame.durationUs()).writeBytes(frame.payload()));
         }
     }
 
