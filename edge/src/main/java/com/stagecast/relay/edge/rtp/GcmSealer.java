@@ -58,10 +58,6 @@ final class GcmSealer {
         LONG.set(packet, headerBytes + plain.length + Long.BYTES, hash[1] ^ (long) LONG.get(stream, Long.BYTES));
     }
 
-    int touch() {
-        return hashKey.length + aes.getOutputSize(BLOCK_BYTES);
-    }
-
     /** The first block masks the tag, and the rest the text. */
     private byte[] keyStream(Scratch scratch, byte[] nonce, int blocks) throws GeneralSecurityException {
         int length = blocks * BLOCK_BYTES;

@@ -29,10 +29,6 @@ public final class Srtp {
     private interface Transform {
         int tagBytes();
 
-        default int touch() {
-            return 0;
-        }
-
         void seal(byte[] packet, int headerBytes, byte[] payload, long index) throws GeneralSecurityException;
 
         byte[] open(byte[] packet, int headerBytes, int length, long index) throws GeneralSecurityException;
@@ -65,11 +61,6 @@ public final class Srtp {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot seal SRTP packet " + index, e);
         }
-    }
-
-    /** Reads what {@link #seal} will need into the cache. The result means nothing. */
-    public int touch() {
-        return salt.length + nonce.length + transform.touch();
     }
 
     /** What follows the header, in the clear, or null if the packet is not authentic. */
@@ -116,11 +107,6 @@ public final class Srtp {
         @Override
         public int tagBytes() {
             return GcmSealer.TAG_BYTES;
-        }
-
-        @Override
-        public int touch() {
-            return sealer.touch();
         }
 
         @Override

@@ -8,8 +8,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * The players of one room that have the same owner and the same standby, as one of those two servers sees them. They
@@ -22,7 +24,7 @@ final class Cohort {
     final long id;
     final long room;
     final Numbering numbering;
-    final List<Track> tracks = new ArrayList<>();
+    final Set<Track> tracks = new LinkedHashSet<>();
 
     private final Env env;
     private final SendQueue queue;
@@ -33,10 +35,6 @@ final class Cohort {
     private final Counter delivered;
     private final Counter tooOld;
     private final Counter noPath;
-
-    @SuppressWarnings("unused") // keeps the compiler from dropping the loads
-    private int touched;
-
     private Timeline timeline = Timeline.EMPTY;
 
     /** How far a server has got. */
@@ -77,10 +75,6 @@ final class Cohort {
     /** Returns how many packets it tried to send. */
     int sendWaiting() {
         numberWaiting();
-        // A track has left the cache since its last turn. In a loop this short, the misses of many tracks overlap.
-        for (Track track : tracks) {
-            touched += track.touch();
-        }
         for (Track track : tracks) {
             for (int i = 0; i < packets.size(); i++) {
                 send(track, packets.get(i));

@@ -4,7 +4,6 @@ import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.rtp.SrtpKey;
 import com.stagecast.relay.edge.webrtc.Connection;
-import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** The sending end of one player's audio. */
@@ -23,12 +22,6 @@ final class Track {
         this.srtp = new Srtp(key);
         this.payloadType = payloadType;
         this.base = base;
-    }
-
-    /** Reads what {@link #send} will need into the cache. The result means nothing. */
-    int touch() {
-        Address path = connection.ice().path();
-        return srtp.touch() + (path == null ? 0 : path.port());
     }
 
     boolean send(Writer scratch, long cohortIndex, Timeline place, byte[] payload) {
