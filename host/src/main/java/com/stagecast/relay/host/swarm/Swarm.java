@@ -32,9 +32,9 @@ public final class Swarm extends Loop {
     private static final Address FIRST_LOOPBACK_IP = Address.ipv4(0x7f010001, 0);
     private static final int SHARED_IPS = 0xfe0000;
     private static final int SHARED_BUFFER_BYTES = 64 << 20;
-    private static final int MAX_BATCHES_PER_SOCKET = 16;
+    private static final int MAX_BATCHES = 16;
     private static final long TIMERS_YIELD_NS = 10 * Timing.MS;
-    private static final long FRESH_NS = 2 * Timing.MS;
+    private static final long FRESH_NS = 5 * Timing.MS;
     private static final long CHORES_FOR_NS = Timing.MS;
 
     /** The key is the client's IPv4 address on a shared socket, and otherwise its socket's descriptor. */
@@ -194,7 +194,9 @@ public final class Swarm extends Loop {
         if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
             timers.expire(nowNs(), this::onTimer);
         }
-        runChores();
+        if (drained) {
+            runChores();
+        }
         refused.add(outbox.send(first));
         long endNs = nowNs();
         worstLagNs.accumulateAndGet(endNs - drainedNs, Math::max);
@@ -215,19 +217,24 @@ public final class Swarm extends Loop {
     }
 
     private boolean receiveFromAll() {
-        int ready = epoll.poll();
-        for (int i = 0; i < ready; i++) {
-            int fd = epoll.readyFd(i);
-            if (clientsByKey.containsKey(fd)) { // or it has been closed since, and may now be another thread's
-                receive(fd);
+        for (int batch = 0; batch < MAX_BATCHES; batch++) {
+            int ready = epoll.poll();
+            for (int i = 0; i < ready; i++) {
+                int fd = epoll.readyFd(i);
+                if (clientsByKey.containsKey(fd)) { // or it has been closed since, and may now be another thread's
+                    receive(fd);
+                }
+            }
+            if (ready < Epoll.CAPACITY) {
+                return true;
             }
         }
-        return ready < Epoll.CAPACITY;
+        return false;
     }
 
     /** Returns whether the socket is empty. */
     private boolean receive(int fd) {
-        for (int batch = 0; batch < MAX_BATCHES_PER_SOCKET; batch++) {
+        for (int batch = 0; batch < MAX_BATCHES; batch++) {
             int count = inbox.receive(fd);
             received.add(count);
             for (int i = 0; i < count; i++) {
