@@ -17,4 +17,5 @@ longest that the server sends without reading its socket. Each datagram states w
 alarms nobody.
 
 Three was first a hard limit. A server that fell behind then sent its oldest three frames, which had expired on arrival.
-Now it packs whatever has piled up: see [overload-at-the-last-hop.md](overload-at-the-last-hop.md).
+Now it packs whatever has piled up: see [overload-at-the-last-hop.md](overload-at-the-last-hop.md). A full network takes it
+up to six: see [a-full-network.md](a-full-network.md).

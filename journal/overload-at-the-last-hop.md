@@ -44,7 +44,5 @@ then sent audio for 7 s. So:
   the first 10 s and 24 in the next.
 - A search that proves needless delays the next by up to 1.5 s, and two needless covers in a row delay further ones by 120 ms.
 
-**This is not solved.** At ced1b51 the simulated network at 60% plays 36%, since covers double the audio, and the one
-at 90% plays 72%. The test for 60% failed its limit of 45% and was dropped, against our rule; it would still fail. The
-case is back for what does hold: 2 of 1,080 listeners move, and all are healthy 3 s after the shortage ends. No test
-holds the share played at 60%.
+That did not cure it. At ced1b51 the simulated network at 60% played 36%. Its test failed the limit of 45% and was dropped,
+against our rule. [a-full-network.md](a-full-network.md) has the cause and the cure, and the test is back with its first limits.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +20,7 @@ class JamTest {
 
     private static final int BYTES = 6400;
 
-    private final Show show = new Show(Scale.of(1, 2, LISTENERS), 5);
+    private final Show show = new Show(Scale.of(1, 2, 500), 5);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -48,6 +49,25 @@ class JamTest {
         show.bottleneck = null;
         show.run(30_000);
         assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 90, 200})
+    void theLargestBundlesLeaveTimeToFailOver(int rttMs) {
+        fill();
+        List<Phone> far = show.seat(40, rttMs);
+        far.forEach(phone -> phone.loss = 0.01);
+        limit(0.7, false);
+        show.run(3000);
+        show.bottleneck = null;
+        show.run(9000);
+        assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 6);
+
+        show.phones.forEach(Phone::startCounting);
+        show.kill(show.serverOf(far.getFirst()));
+        show.run(3000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
     }
 
     @Test

@@ -190,7 +190,8 @@ final class Failover {
     /** On a lossy link, one missing bundle is no reason to ask for a second stream. */
     private long patienceNs(Line server, long nowNs) {
         if (server.isBusy()) {
-            return gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS;
+            long spentNs = Math.max(0, server.holdNs() - PATIENCE_NS / 2); // by bundles of more than three frames
+            return (gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS) - spentNs;
         }
         long wantedNs = nowNs < patientUntilNs ? PATIENCE_NS : gate.isLossy(nowNs) ? server.holdNs() : 0;
         return Math.min(wantedNs, LONGEST_DETOUR_NS - server.holdNs() - server.slackNs() - server.rttNs());

@@ -1,0 +1,55 @@
+# A full network must empty again
+
+On real machines a cell of 200,000 held through every server fault and never came back from a rejoin: about 150,000 heard,
+and the rest stayed out for as long as the run lasted. Two rounds of backing off changed nothing.
+
+## Why we could not see it
+
+Our simulated bottleneck dropped datagrams and never delayed them. The real one queued them, and the clue was in every
+failed report: latency pinned at 300 to 340 ms, just under the age at which frames are dropped. With a queue longer than a
+frame's life, audio *arrives* and none of it is in time. Every defence that we had built waited for loss. The server
+learned of trouble from requests for repair, and a listener with no playable frame has nothing to repair.
+
+`Bottleneck` in the tests is now a queue, 800 ms deep, limited in datagrams or in bytes. It reproduced the failure at once, and
+worse than the machines had: **with 40% more network than the audio needs, a rejoin left everybody silent for 15 s or for good.**
+A listener that heard nothing had its standby play too, pinged both servers and searched the doors, all on timers of 25 to
+600 ms, against a round trip of 1.6 s. That is more traffic than its audio.
+
+## What we tried
+
+Simulation: 1,200 listeners on four servers at three frames a datagram, one seed, 20 s. Each cell gives the share played in the
+last five seconds, or for a rejoin the first second in which nine tenths were played.
+
+| | Datagrams, 90% of need | Datagrams, 60% | Bytes, 90% | Bytes, 60% | Rejoin, datagrams 140% | Rejoin, bytes 140% | Rejoin, 110% of either |
+|---|---|---|---|---|---|---|---|
+| Servers bundle up to six frames when listeners report a queue | 0 | 0 | 0 | 0 | 17 s | never | never |
+| And listeners wait for answers, and covers are rationed | 100% | recovers at 19 s | 0 | 0 | 5 s | 4 s | 9 and 13 s |
+| And bundles are thinned as a last resort | 100% | 44% and rising | 87% | 52% | 5 s | 4 s | 9 and 17 s |
+
+The last row was taken just before e3238c8, which waits a second longer before it thins.
+
+**We expected the first row to be the cure,** since it halves the datagrams. It cured only shallow queues. Requests for help filled
+whatever it freed. The cure is the second row, and it is the old rule of every transport protocol: do not repeat a question
+sooner than its answer could have come (`Jam`). Our timers were fixed because failover must be quick, and they still are until
+late audio has proved that the path is slow. The first request for cover goes as early as ever, so a slow *server* is left as
+quickly as before. Any audio in time, from any server, ends the waiting.
+
+The third row is for a network that is short of bytes, where larger bundles save only headers. Leaving out one frame in six is
+barely heard; sending all six too late is silence.
+
+## How the server decides
+
+- **One decision for the server, not for each listener.** A listener cannot tell a shared queue from its own radio, and on its own
+  radio a larger bundle only lengthens each loss. The server acts when over half of its listeners agree.
+- **A report counts once every 3 s.** We first counted every ping, and then weighed each by the time since the last. Either way a
+  quarter of the listeners could outvote the rest, because those in trouble all ping at once.
+- **It learns a ceiling, and does not step down on a timer.** A timer would overrun the network every few seconds for as long as it is
+  small. The ceiling rises as the cube of the time since the last overrun, so a false alarm at an idle server is soon forgotten.
+- **Loss is reported in pings too.** A busy server is asked for no repairs, and those had been its only news of loss. It stopped at
+  four frames for 8 s where six were needed.
+
+## What it costs
+
+At six frames audio is held for 100 ms, which misses the goal of 65 ms and keeps the promise of 250. A server's death then cost the worst listener
+295, 330 and 460 ms on links of 20, 90 and 200 ms (`JamTest`). A network that stays at 60% of need behind a deep queue is still silent for
+5 to 12 s before it settles, and a rejoin with only a tenth to spare takes 9 to 17 s. [Sizing](../docs/sizing.md) therefore asks for half as much again.
