@@ -1,14 +1,14 @@
 package com.stagecast.relay.cli.bench;
 
 import com.stagecast.relay.drill.bench.Bench;
-import com.stagecast.relay.drill.bench.Cpus;
 import com.stagecast.relay.drill.bench.Trial;
-import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.drill.isolation.Cpus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,11 +18,6 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 final class FanOutCommand implements Callable<Integer> {
     private static final int MAX_SOCKETS = 18_000;
-
-    private enum Transport {
-        UDP,
-        XDP
-    }
 
     @Option(names = "--listeners", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int listeners = 1000;
@@ -48,11 +43,8 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(names = "--load-cpus", paramLabel = "LIST", description = "The cores of all else (default: the others).")
     private String loadCpus = "";
 
-    @Option(names = "--frames-per-datagram", paramLabel = "1|2|3|auto", description = "Default: auto.")
-    private String bundling = "auto";
-
-    @Option(names = "--transport", paramLabel = "udp|xdp", description = "Default: udp. AF_XDP implies --veth.")
-    private Transport transport = Transport.UDP;
+    @Mixin
+    private SendingOptions sending = new SendingOptions();
 
     @Option(
             names = "--veth",
@@ -85,7 +77,6 @@ final class FanOutCommand implements Callable<Integer> {
         require(
                 seconds >= 1 && warmUpS >= 0 && wave >= 0,
                 "--seconds must be at least 1, and --warm-up and --wave at least 0");
-        require(bundling.matches("[123]|auto"), "--frames-per-datagram must be 1, 2, 3 or auto");
         require(
                 sharedSockets || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
                 "over " + MAX_SOCKETS + " listeners in all need --shared-sockets");
@@ -102,9 +93,9 @@ final class FanOutCommand implements Callable<Integer> {
                 seconds,
                 server,
                 load,
-                bundling.equals("auto") ? VoiceTuning.AUTO : Integer.parseInt(bundling),
-                transport == Transport.XDP,
-                veth || sendOnly || transport == Transport.XDP,
+                sending.framesPerDatagram(),
+                sending.isXdp(),
+                veth || sendOnly || sending.isXdp(),
                 standbys,
                 !sharedSockets,
                 sendOnly,

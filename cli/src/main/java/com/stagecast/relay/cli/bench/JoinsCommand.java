@@ -1,8 +1,8 @@
 package com.stagecast.relay.cli.bench;
 
 import com.stagecast.relay.drill.bench.Bench;
-import com.stagecast.relay.drill.bench.Cpus;
 import com.stagecast.relay.drill.bench.Trial;
+import com.stagecast.relay.drill.isolation.Cpus;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -1,6 +1,9 @@
 package com.stagecast.relay.cli.drill;
 
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.cli.bench.SendingOptions;
 import com.stagecast.relay.cli.cluster.DirOption;
+import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
@@ -9,10 +12,13 @@ import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.real.DeployedRig;
 import com.stagecast.relay.drill.rig.real.Disks;
 import com.stagecast.relay.drill.rig.real.LocalRig;
+import com.stagecast.relay.drill.rig.real.VoiceSetup;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,8 +26,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code stagecast drill}. */
 @Command(
@@ -43,6 +51,8 @@ import picocli.CommandLine.Parameters;
             "3:void: a fault missed, the load fell short, or a simulated client fell behind"
         })
 public final class DrillCommand implements Callable<Integer> {
+    private static final String RESTARTED = "stagecast.drill.restarted";
+
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "The scenario; see docs/drills.md.")
     private @Nullable Path file;
 
@@ -58,6 +68,18 @@ public final class DrillCommand implements Callable<Integer> {
             description = "Play against the running cluster with this stagecast:// URL, whose keys are in --dir."
                     + " No fault touches its nodes.")
     private @Nullable String against;
+
+    @Option(
+            names = "--voice-cpus",
+            paramLabel = "LIST",
+            description = "Deal the voice servers round these cores, one each, and keep all else off them.")
+    private @Nullable String voiceCpus;
+
+    @Mixin
+    private SendingOptions sending = new SendingOptions();
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
 
     @Mixin
     private DirOption cluster = new DirOption();
@@ -81,9 +103,20 @@ public final class DrillCommand implements Callable<Integer> {
         if (against != null && simulated) {
             throw new IllegalArgumentException("--sim and --against exclude each other");
         }
+        VoiceSetup voice = new VoiceSetup(
+                sending.framesPerDatagram(),
+                sending.isXdp(),
+                voiceCpus == null ? VoiceSetup.DEFAULT.cpus() : Cpus.parse(voiceCpus));
+        if (!voice.equals(VoiceSetup.DEFAULT) && (against != null || simulated)) {
+            throw new IllegalArgumentException(
+                    "--voice-cpus, --transport and --frames-per-datagram go with neither --sim nor --against");
+        }
+        if (!Boolean.getBoolean(RESTARTED) && !voice.prefix().isEmpty()) {
+            return restartUnder(voice.prefix());
+        }
         Report report;
         try {
-            report = play(scenario);
+            report = play(scenario, voice);
         } catch (IOException | UncheckedIOException e) {
             // Status 1 would say that the relay broke a limit.
             System.err.println("VOID: the drill could not be played: " + e.getMessage());
@@ -92,10 +125,17 @@ public final class DrillCommand implements Callable<Integer> {
         return output.publish(report);
     }
 
-    private Report play(Scenario scenario) throws IOException {
+    /** A JVM can neither enter a network namespace nor size itself for other cores once it runs. */
+    private int restartUnder(List<String> prefix) throws IOException {
+        return new Jvm(prefix, ManagementFactory.getRuntimeMXBean().getInputArguments(), Main.class)
+                .with("-D" + RESTARTED + "=true")
+                .run(spec.root().commandLine().getParseResult().originalArgs().toArray(String[]::new));
+    }
+
+    private Report play(Scenario scenario, VoiceSetup voice) throws IOException {
         if (against == null && !simulated) {
             System.out.println("Starting the cluster...");
-            return playForReal(scenario, LocalRig::start);
+            return playForReal(scenario, (_, folder) -> LocalRig.start(scenario, folder, voice));
         }
         try (Rig rig = against == null
                 ? new SimRig(scenario.scale(), scenario.seed())

@@ -1,12 +1,11 @@
 package com.stagecast.relay.drill.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.node.NodeMain;
-import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /** Gives a benchmark of one voice server its process, its network and its cluster. */
 public final class Bench {
@@ -20,14 +19,9 @@ public final class Bench {
                 .under(trial.loadCpus().pin())
                 .owned();
         if (trial.veth()) {
-            boolean root = new UnixSystem().getUid() == 0;
-            jvm = jvm.under(root ? List.of("unshare", "--net") : List.of("unshare", "--net", "--map-root-user"));
+            jvm = jvm.under(Network.enterFresh());
         }
-        Process process = jvm.builder(new ObjectMapper().writeValueAsString(trial))
-                .inheritIO()
-                .start();
-        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
-        return process.onExit().join().exitValue();
+        return jvm.run(new ObjectMapper().writeValueAsString(trial));
     }
 
     public static void main(String[] args) {

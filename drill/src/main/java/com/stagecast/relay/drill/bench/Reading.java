@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.drill.isolation.Cpus;
 import java.io.IOException;
 import java.time.Duration;
 

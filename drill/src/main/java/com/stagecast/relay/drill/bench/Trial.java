@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.VoiceTuning;
 import java.util.List;

@@ -2,6 +2,7 @@ package com.stagecast.relay.server.local;
 
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,13 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
         command.add(main.getName());
         command.addAll(List.of(arguments));
         return command;
+    }
+
+    /** Runs it on this process's terminal, ends it if this one is stopped, and returns its exit status. */
+    public int run(String... arguments) throws IOException {
+        Process process = builder(arguments).inheritIO().start();
+        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+        return process.onExit().join().exitValue();
     }
 
     /** The class path goes by the environment, since it would push the arguments out of sight in {@code ps}. */

@@ -1,18 +1,23 @@
 package com.stagecast.relay.drill.rig.real;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,7 +37,17 @@ public final class LocalRig extends RealRig {
 
     /** Starts the scenario's cluster in an empty folder, and returns when it is ready. Call it on the director. */
     public static LocalRig start(Scenario scenario, Path folder) throws IOException {
-        return start(scenario, layout(scenario), folder);
+        return start(scenario, folder, VoiceSetup.DEFAULT);
+    }
+
+    /** This process must have been started under the setup's {@link VoiceSetup#prefix}. Its end ends the network. */
+    public static LocalRig start(Scenario scenario, Path folder, VoiceSetup voice) throws IOException {
+        Network network =
+                voice.network(scenario.scale().cells() * scenario.scale().voiceServersPerCell());
+        return start(
+                scenario,
+                layout(scenario, network),
+                new Alone(new ClusterDir(folder.toAbsolutePath()), voice, network));
     }
 
     /** The same with several roles in each process, for a small machine. A fault then takes all roles of its victim. */
@@ -41,12 +56,12 @@ public final class LocalRig extends RealRig {
         int processes = 3 + scale.cells() * scale.voiceServersPerCell();
         List<Node> nodes = com.stagecast.relay.server.config.Layout.compact(
                 scale.cells(), scale.voiceServersPerCell(), scale.seatsPerServer(), FreePorts.forNodes(processes));
-        return start(scenario, new Layout(scale, nodes), folder);
+        return start(scenario, new Layout(scale, nodes), new Alone(new ClusterDir(folder.toAbsolutePath())));
     }
 
-    private static LocalRig start(Scenario scenario, Layout layout, Path folder) throws IOException {
-        ClusterDir dir = new ClusterDir(folder.toAbsolutePath());
-        ProcessFleet fleet = new ProcessFleet(scenario, layout, new Alone(dir));
+    private static LocalRig start(Scenario scenario, Layout layout, Alone premises) throws IOException {
+        ClusterDir dir = premises.dir();
+        ProcessFleet fleet = new ProcessFleet(scenario, layout, premises);
         Director director = new Director();
         Runnable stop = fleet::close;
         try {
@@ -56,7 +71,7 @@ public final class LocalRig extends RealRig {
             rig.awaitReady(fleet, director);
             rig.injector().copyDisks();
             director.setZero(System.nanoTime());
-            rig.addShards(scenario, director);
+            rig.addShards(scenario, director, premises.network());
             return rig;
         } catch (IOException | RuntimeException e) {
             stop.run();
@@ -65,14 +80,25 @@ public final class LocalRig extends RealRig {
     }
 
     /** Each node has a loopback address of its own, in a block that another drill is unlikely to have drawn. */
-    private static Layout layout(Scenario scenario) throws IOException {
+    private static Layout layout(Scenario scenario, Network network) throws IOException {
         int port = FreePorts.forNodes(1);
         AtomicInteger ip =
                 new AtomicInteger(0x7f000001 + (ThreadLocalRandom.current().nextInt(1, 200) << 8));
         return new Layout(
                 scenario.scale(),
-                (_, cell, rank, region) ->
-                        Layout.Site.shared(cell, rank, region, Address.ipv4(ip.getAndIncrement(), port)));
+                (role, cell, rank, region) -> Layout.Site.shared(
+                        cell,
+                        rank,
+                        region,
+                        network.isVeth() ? onVeth(network, role, port) : Address.ipv4(ip.getAndIncrement(), port)));
+    }
+
+    private static Address onVeth(Network network, Role role, int port) {
+        try {
+            return Address.of(new InetSocketAddress(network.addIp(role == Role.VOICE), port));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
     }
 
     private void awaitReady(ProcessFleet fleet, Director director) throws IOException {
@@ -94,10 +120,10 @@ public final class LocalRig extends RealRig {
         return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most) + 1;
     }
 
-    private void addShards(Scenario scenario, Director director) throws IOException {
+    private void addShards(Scenario scenario, Director director, Network network) throws IOException {
         for (int i = shardsFor(scenario); i > 0; i--) {
             add(new SwarmShard(
-                    Swarm.onLoopback("clients-" + i), director, Integer.MAX_VALUE, UnaryOperator.identity()));
+                    network.swarm("clients-" + i, false), director, Integer.MAX_VALUE, UnaryOperator.identity()));
         }
     }
 
@@ -106,7 +132,32 @@ public final class LocalRig extends RealRig {
         return Share.ALL;
     }
 
-    record Alone(ClusterDir dir) implements Premises {
+    record Alone(ClusterDir dir, VoiceSetup voice, Network network, List<String> servers) implements Premises {
+        Alone(ClusterDir dir) {
+            this(dir, VoiceSetup.DEFAULT, Network.loopback());
+        }
+
+        Alone(ClusterDir dir, VoiceSetup voice, Network network) {
+            this(dir, voice, network, new ArrayList<>());
+        }
+
+        /** A server that restarts gets the core that it had. */
+        @Override
+        public Jvm place(Node node, Jvm jvm) {
+            if (!node.has(Role.VOICE)) {
+                return jvm;
+            }
+            if (!servers.contains(node.name())) {
+                servers.add(node.name());
+            }
+            return voice.pin(jvm.under(network.enterServer()), servers.indexOf(node.name()));
+        }
+
+        @Override
+        public VoiceTuning tune(int framesPerDatagram, int sendThreads) {
+            return voice.tuning(sendThreads);
+        }
+
         @Override
         public boolean isHere(Node node) {
             return true;

@@ -6,6 +6,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
 import java.util.List;
 
@@ -21,14 +22,23 @@ public interface Premises {
     /** Brings the cluster file and the keys into line with these nodes. */
     void describe(List<Node> nodes) throws IOException;
 
+    /** The same JVM, where the node is to run. */
+    default Jvm place(Node node, Jvm jvm) {
+        return jvm;
+    }
+
     /** The voice servers here divide the cores between them, where each alone would start a sender for every core. */
     default ClusterFile clusterFile(List<Node> nodes, int framesPerDatagram, int cores) {
         long servers = nodes.stream()
                 .filter(node -> node.has(Role.VOICE) && isHere(node))
                 .count();
-        VoiceTuning tuning = new VoiceTuning(framesPerDatagram, Math.clamp(cores / Math.max(1, servers), 1, 8), "");
+        VoiceTuning tuning = tune(framesPerDatagram, Math.clamp(cores / Math.max(1, servers), 1, 8));
         return new ClusterFile(nodes.stream()
                 .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(tuning) : NodeConfig.of(node))
                 .toList());
+    }
+
+    default VoiceTuning tune(int framesPerDatagram, int sendThreads) {
+        return new VoiceTuning(framesPerDatagram, sendThreads, "");
     }
 }

@@ -128,7 +128,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
             if (tenant != null && tenant.life == null) {
                 awaitDeath(tenant);
                 tenant.life = new NodeProcess(
-                        cluster.start(node.name(), disks.attach(node, jvm(node))),
+                        cluster.start(node.name(), disks.attach(node, premises.place(node, jvm(node)))),
                         how -> deaths.add(node.name() + " died unasked (" + how + "); see " + log(node)));
                 brief(tenant);
             }

@@ -1,4 +1,4 @@
-package com.stagecast.relay.drill.bench;
+package com.stagecast.relay.drill.isolation;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +53,7 @@ public record Cpus(List<Integer> numbers) {
     }
 
     /** Their idle time since boot. The kernel measures that, whereas it only samples busy time, in step with frames. */
-    long idleNs() throws IOException {
+    public long idleNs() throws IOException {
         long ticks = 0;
         for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
             String[] fields = line.split(" +", -1);

@@ -1,7 +1,8 @@
-package com.stagecast.relay.drill.bench;
+package com.stagecast.relay.drill.isolation;
 
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
+import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,28 +15,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What lies between the measured server and everything else: loopback, or a veth pair to a namespace of the server's
+ * What lies between the measured servers and everything else: loopback, or a veth pair to a namespace of their
  * own. The pair needs this process to be in a fresh namespace already, so that the host's network is never touched.
  */
-final class Network implements AutoCloseable {
-    static final String SERVER_INTERFACE = "server0";
+public final class Network implements AutoCloseable {
+    public static final String SERVER_INTERFACE = "server0";
 
     private static final String SERVER = "192.0.2.1";
     private static final String LISTENERS = "192.0.2.2";
     private static final String NODES = "192.0.2.3";
+    private static final int FIRST_SPARE_HOST = 4;
 
     /** Keeps the server's namespace alive until its input closes, which this process's end also does. */
     private final @Nullable Process holder;
+
+    private int nextHost = FIRST_SPARE_HOST;
 
     private Network(@Nullable Process holder) {
         this.holder = holder;
     }
 
-    static Network loopback() {
+    public static Network loopback() {
         return new Network(null);
     }
 
-    static Network veth(int queues) throws IOException {
+    /** A command that runs the rest of its line in a fresh namespace, as {@link #veth} needs. */
+    public static List<String> enterFresh() {
+        boolean root = new UnixSystem().getUid() == 0;
+        return root ? List.of("unshare", "--net") : List.of("unshare", "--net", "--map-root-user");
+    }
+
+    public static Network veth(int queues) throws IOException {
         Process holder = new ProcessBuilder("unshare", "--net", "cat").start();
         Path own = Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
         while (Files.readSymbolicLink(Path.of("/proc/" + holder.pid() + "/ns/net"))
@@ -61,20 +71,33 @@ final class Network implements AutoCloseable {
         return network;
     }
 
-    InetAddress serverIp() {
+    public InetAddress serverIp() {
         return ip(SERVER);
     }
 
-    InetAddress nodesIp() {
+    public InetAddress nodesIp() {
         return ip(NODES);
     }
 
+    public boolean isVeth() {
+        return holder != null;
+    }
+
+    /** Gives one end of the pair a further address. */
+    public InetAddress addIp(boolean atServer) throws IOException {
+        String address = "192.0.2." + nextHost++;
+        ip(
+                atServer ? enterServer() : List.of(),
+                "address add " + address + "/24 dev " + (atServer ? SERVER_INTERFACE : "load0"));
+        return InetAddress.ofLiteral(address);
+    }
+
     /** A command that runs the rest of its line where the server is. */
-    List<String> enterServer() {
+    public List<String> enterServer() {
         return holder == null ? List.of() : List.of("nsenter", "--net", "--target", String.valueOf(holder.pid()));
     }
 
-    Swarm swarm(String name, boolean socketEach) throws IOException {
+    public Swarm swarm(String name, boolean socketEach) throws IOException {
         if (socketEach) {
             return Swarm.onPorts(name, Address.of(new InetSocketAddress(ip(LISTENERS), 0)));
         }
@@ -87,7 +110,7 @@ final class Network implements AutoCloseable {
     }
 
     /** From now on the far end of the pair drops what the server sends to listeners, as not being for this host. */
-    void dropListenersDatagrams() throws IOException {
+    public void dropListenersDatagrams() throws IOException {
         ip(enterServer(), "neighbour replace " + LISTENERS + " lladdr 02:00:00:00:00:99 dev " + SERVER_INTERFACE);
     }
 

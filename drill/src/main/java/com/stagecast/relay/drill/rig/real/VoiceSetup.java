@@ -1,0 +1,50 @@
+package com.stagecast.relay.drill.rig.real;
+
+import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.drill.isolation.Network;
+import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.local.Jvm;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How the voice servers of a drill on one machine send, and where they run.
+ *
+ * @param xdp whether they send through AF_XDP, from a network namespace of their own
+ * @param cpus they are dealt round these, one core each; with none, they run anywhere
+ */
+public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
+    public static final VoiceSetup DEFAULT = new VoiceSetup(VoiceTuning.AUTO, false, new Cpus(List.of()));
+
+    /** What the drill's own process must be started under. */
+    public List<String> prefix() throws IOException {
+        Cpus rest = Cpus.allowed().without(cpus);
+        if (rest.count() == 0) {
+            throw new IllegalArgumentException("the voice servers leave no core for the clients and the other nodes");
+        }
+        return Stream.concat(
+                        xdp ? Network.enterFresh().stream() : Stream.empty(),
+                        isPinned() ? rest.pin().stream() : Stream.empty())
+                .toList();
+    }
+
+    /** Each server takes a queue, and the kernel frees a dead one's only after a while. */
+    Network network(int servers) throws IOException {
+        return xdp ? Network.veth(2 * servers) : Network.loopback();
+    }
+
+    /** A server with one core or one queue has one sending thread. */
+    VoiceTuning tuning(int sendThreads) {
+        return new VoiceTuning(
+                framesPerDatagram, isPinned() || xdp ? 1 : sendThreads, xdp ? Network.SERVER_INTERFACE : "");
+    }
+
+    Jvm pin(Jvm jvm, int rank) {
+        return isPinned() ? jvm.under(new Cpus(List.of(cpus.numbers().get(rank % cpus.count()))).pin()) : jvm;
+    }
+
+    private boolean isPinned() {
+        return cpus.count() > 0;
+    }
+}
