@@ -1,9 +1,11 @@
 package com.stagecast.relay.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Random;
@@ -49,6 +51,26 @@ class ArchitectureTest {
                 .callMethod(System.class, "nanoTime")
                 .orShould()
                 .callMethod(System.class, "currentTimeMillis")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theFramePathNeitherLocksNorLogs() {
+        String[] path = {"..protocol.wire", "..protocol.listen", "..core.mesh", "..relay.media..", "..host.send"};
+        noClasses()
+                .that()
+                .resideInAnyPackage(path)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("org\\.slf4j\\..*|java\\.io\\.PrintStream|java\\.util\\.(logging\\..*"
+                        + "|concurrent\\.(Concurrent.*|.*Blocking.*|Semaphore|locks\\..*Lock))")
+                .check(PRODUCT);
+        noMethods()
+                .that()
+                .areDeclaredInClassesThat()
+                .resideInAnyPackage(path)
+                .should()
+                .haveModifier(JavaModifier.SYNCHRONIZED)
                 .check(PRODUCT);
     }
 

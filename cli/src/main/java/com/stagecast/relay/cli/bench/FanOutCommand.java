@@ -59,6 +59,9 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(names = "--send-only", description = "Also measure with the far end dropping everything. Implies --veth.")
     private boolean sendOnly;
 
+    @Option(names = "--memory", description = "Measure the server's live heap for each listener instead. Needs a JDK.")
+    private boolean memory;
+
     @Option(names = "--shared-sockets", description = "Give each listener only an address, not a socket, of its own.")
     private boolean sharedSockets;
 
@@ -99,6 +102,7 @@ final class FanOutCommand implements Callable<Integer> {
                 standbys,
                 !sharedSockets,
                 sendOnly,
+                memory,
                 serverOptions,
                 List.of()));
     }

@@ -38,6 +38,8 @@ final class Crowd implements AutoCloseable {
     /** One for each server, since a browser calls the server that it is told to. Empty for the SDK's listeners. */
     private final List<Browsers> browsers;
 
+    private int started;
+
     Crowd(Testbed testbed, String name, int threads, boolean socketEach) throws IOException {
         this.testbed = testbed;
         this.name = name;
@@ -48,14 +50,14 @@ final class Crowd implements AutoCloseable {
         }
     }
 
-    /** Deals listeners round the rooms, and returns how many hear audio, once all do or no more are starting to. */
+    /** Deals listeners round the rooms up to a total, and returns how many hear audio, once all do or no more are starting to. */
     int join(int listeners, int rooms, long joinsPerSecond) {
-        int started = 0;
+        int first = started;
         long startNs = System.nanoTime();
         long progressNs = startNs;
-        int hearing = 0;
+        int hearing = first;
         while (hearing < listeners && System.nanoTime() - progressNs < STALLED_AFTER_NS) {
-            long allowed = (System.nanoTime() - startNs) * joinsPerSecond / Timing.SECOND;
+            long allowed = first + (System.nanoTime() - startNs) * joinsPerSecond / Timing.SECOND;
             for (; started < Math.min(allowed, Math.min(listeners, hearing + MAX_JOINING)); started++) {
                 start(started, started % rooms);
             }

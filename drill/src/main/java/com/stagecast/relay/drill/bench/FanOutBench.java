@@ -36,6 +36,9 @@ final class FanOutBench {
                 cast(casters, room);
             }
             System.err.println("Seating " + trial.allListeners() + " listeners...");
+            if (trial.memory()) {
+                return measureMemory(crowd);
+            }
             crowd.join(trial.allListeners(), trial.rooms(), SEATED_PER_SECOND);
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
@@ -46,6 +49,29 @@ final class FanOutBench {
             report = waved.join() + report;
             return trial.sendOnly() ? measureSendingAlone(crowd) + report : report;
         }
+    }
+
+    /** The first tenth pay for what any server with listeners has, such as loaded classes. */
+    private String measureMemory(Crowd crowd) throws IOException {
+        Held few = heldWith(crowd, Math.ceilDiv(trial.allListeners(), 10));
+        Held all = heldWith(crowd, trial.allListeners());
+        return String.format(
+                Locale.ROOT,
+                "listeners=%.0f standbys=%.0f live_heap_mib=%.1f heap_bytes_per_listener=%.0f%n",
+                all.listeners(),
+                all.standbys(),
+                all.bytes() / 0x1p20,
+                (all.bytes() - few.bytes()) / (all.listeners() - few.listeners()));
+    }
+
+    private record Held(double listeners, double standbys, double bytes) {}
+
+    private Held heldWith(Crowd crowd, int listeners) throws IOException {
+        crowd.join(listeners, trial.rooms(), SEATED_PER_SECOND);
+        Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND); // until the handshakes are forgotten
+        Scrape scrape = testbed.scrape(Testbed.SERVER);
+        return new Held(
+                scrape.sum("listeners"), scrape.sum("standbys"), (double) testbed.liveHeapBytes(Testbed.SERVER));
     }
 
     private String joinInAWave(Crowd wave) {

@@ -120,6 +120,10 @@ final class Testbed implements AutoCloseable {
         return nodes.cpuTime(node).toNanos();
     }
 
+    long liveHeapBytes(String node) throws IOException {
+        return nodes.liveHeapBytes(node);
+    }
+
     Scrape scrape(String node) {
         return new Scrape(LocalCluster.probe(file.node(node), "/metrics"));
     }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param standbys whether a second server has as many listeners again, so that each stands by for the other's
  * @param socketEach whether each listener has a socket, rather than only an address, of its own
  * @param sendOnly whether to measure once more, with the far end of the veth pair dropping everything
+ * @param memory whether to measure what a listener adds to the server's heap, in place of the fan-out
  * @param serverOptions for the measured server's JVM
  * @param joinRates the joins a second to offer in turn, or empty to measure the fan-out
  */
@@ -31,6 +32,7 @@ public record Trial(
         boolean standbys,
         boolean socketEach,
         boolean sendOnly,
+        boolean memory,
         List<String> serverOptions,
         List<Integer> joinRates) {
 
@@ -45,6 +47,7 @@ public record Trial(
                 server,
                 load,
                 VoiceTuning.AUTO,
+                false,
                 false,
                 false,
                 false,

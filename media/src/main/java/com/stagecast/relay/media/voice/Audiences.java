@@ -78,7 +78,12 @@ final class Audiences {
 
     /** False if this server carries rooms, and gets none of them. */
     boolean isAnyFeedAlive() {
-        return all.isEmpty() || all.stream().anyMatch(audience -> isFeedAlive(audience.room));
+        for (int i = 0; i < all.size(); i++) {
+            if (isFeedAlive(all.get(i).room)) {
+                return true;
+            }
+        }
+        return all.isEmpty();
     }
 
     /** Has the room looked at by the given time. */

@@ -88,6 +88,19 @@ public final class LocalCluster implements AutoCloseable {
                 .sum();
     }
 
+    /** What a running node's heap holds after a full collection. It needs a JDK's {@code jcmd}, and pauses the node. */
+    public long liveHeapBytes(String name) throws IOException {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        Process asked = new ProcessBuilder(jcmd, Files.readString(pidFile(name)).strip(), "GC.class_histogram")
+                .redirectErrorStream(true)
+                .start();
+        String answer = new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+        if (!answer.contains("\nTotal ")) {
+            throw new IOException("jcmd cannot measure the heap of " + name + ": " + answer);
+        }
+        return Long.parseLong(answer.substring(answer.lastIndexOf(' ') + 1));
+    }
+
     public Path log(String name) {
         return runFolder().resolve(name + ".log");
     }
