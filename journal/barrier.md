@@ -47,10 +47,34 @@ until a blocking set of that list has seen the change.
 **Nothing about a running barrier is stored.** A new leader starts over, which costs at most one more wait and leaves one
 path to get right.
 
+## A cell that lies
+
+The first barrier waited for the fewest cells that share one with every majority. If that one tells the registry that it has
+the fence and keeps voting without it, a broker behind a partition keeps its lease. `LyingCellTest` does this with 4, 5 and 6
+cells, and in each the honest cells beside the broker played the old speaker after the new one.
+
+The two sets must share two cells, so one of them had to grow. A larger lease quorum would make audio without the registry
+need 5 of 6 cells, against the promise of "most". A larger blocking set only makes hand-offs wait sooner: six cells could lose
+three and can now lose two. We took that, since P5 comes before a quick hand-off.
+
+It cannot be done with three cells. Audio must survive one dead cell and so must a hand-off, so both sets have two members and
+may share only the liar. To the registry, a liar and a cut-off cell look exactly like an honest cell and a dead one.
+
+## One cell
+
+With one voter in a lane, a dead bridge stopped every hand-off. The cells are asked before the broker for one reason: the
+broker might restart, forget, and get a lease from cells that never saw the fence. So where the voter is alone, a restarted
+broker now needs one lease from the registry first, and its word is enough. The hand-off takes under 500 ms with the bridge down.
+
+The price is that such a broker stays silent if it restarts while the registry is down. Its bridge already had that rule, so
+the lane gains no new kind of outage, only a second way into it. A broker says in each answer that it keeps the rule, since
+the first release's brokers do not. Storing the fence on the broker's disk would have cost nothing in an outage, but a disk
+can be rolled back, and brokers have none.
+
 ## Is each step needed?
 
 `tools/mutants/run` switches one mechanism off at a time, here and in the brokers, the SDK and Raft, and runs its tests.
-Each of the 28 is caught.
+Each of the 30 is caught.
 
 | Patch | A test that then fails |
 |---|---|
@@ -71,6 +95,8 @@ Each of the 28 is caught.
 | `listener-age` | `PhoneTest.framesThatWaitBehindAHoleDuringAStallAreNotPlayedLate` |
 | `listener-fence` | `SequencerTest.dropsABrokersFramesAfterItsSuccessorsInThatLaneAlone` |
 | `listener-mark` | `SequencerTest.letsNothingThroughThatIsNotPastTheMark` |
+| `lone-voter` | `OneCellTest.givesABrokerThatForgotTheFenceNoLeaseFromTheBridgeThatMissedIt` |
+| `lying-cell` | `LyingCellTest.cannotMakeAnotherCellPlayAFencedSpeaker` |
 | `paused-registry` | `BrokerReplacementTest.deposesNobodyForSilenceWhileTheRegistryWasPaused` |
 | `probe-before-grant` | `BarrierTest.letsTheHolderTalkOnWhileAPausedBrokerIsDeposed` |
 | `quiet-wait` | `HandoffTest.answersARevocationOnlyWhenNothingMoreCanBePlayed` |

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. For each of its slots:
@@ -27,6 +28,8 @@ import java.util.Objects;
  *   <li>the last frame that the broker admitted grows too old to be played.
  * </ol>
  *
+ * <p>A lone voter need not reach the fence if the broker confirms it, so a cluster of one cell can lose a bridge.
+ *
  * <p>What it learns is true whoever leads, and none of it is stored: a new leader starts each barrier over.
  */
 final class Barrier {
@@ -34,6 +37,7 @@ final class Barrier {
             Timing.BROKER_LEASE_NS + Timing.BROKER_LEASE_NS / Timing.DRIFT_DIVISOR + Timing.CLOCK_MARGIN_NS;
     private static final long QUIET_NS = Timing.MAX_AGE_NS + Timing.CLOCK_MARGIN_NS;
     private static final long FIRST_RETRY_NS = 25 * Timing.MS;
+    private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
     private static final long PROPOSE_AGAIN_NS = 200 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -42,6 +46,7 @@ final class Barrier {
     private final RegistryState state;
     private final Catalog catalog;
     private final Voters voters;
+    private final BrokerWatch brokers;
     private final Proposer proposer;
     private final Map<Long, Run> runs = new HashMap<>();
     private final Writer out = new Writer();
@@ -56,6 +61,9 @@ final class Barrier {
         }
     }
 
+    /** What {@link Voters} says of a lane, worked out once for all fences. */
+    private record Blocked(long below, long afterRestartBelow) {}
+
     /** What is known of one slot. */
     private static final class Watch {
         final int slot;
@@ -69,12 +77,13 @@ final class Barrier {
         }
     }
 
-    Barrier(Env env, Mesh mesh, RegistryState state, Voters voters, Proposer proposer) {
+    Barrier(Env env, Mesh mesh, RegistryState state, Voters voters, BrokerWatch brokers, Proposer proposer) {
         this.env = env;
         this.mesh = mesh;
         this.state = state;
         this.catalog = state.catalog();
         this.voters = voters;
+        this.brokers = brokers;
         this.proposer = proposer;
     }
 
@@ -110,22 +119,23 @@ final class Barrier {
             checkAtNs = NEVER;
             runs.keySet().removeIf(version -> state.fences().at(version) == null);
             if (!state.fences().all().isEmpty()) {
-                long[] blockedBelow = {voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B)};
-                state.fences().all().forEach(fence -> advance(fence, blockedBelow, now));
+                List<Blocked> byLane = Stream.of(Lane.values())
+                        .map(lane -> new Blocked(voters.blockedBelow(lane), voters.blockedAfterRestartBelow(lane)))
+                        .toList();
+                state.fences().all().forEach(fence -> advance(fence, byLane, now));
             }
         }
         return checkAtNs;
     }
 
-    private void advance(Fence fence, long[] blockedBelow, long now) {
+    private void advance(Fence fence, List<Blocked> byLane, long now) {
         Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(fence));
         long passAtNs = run.proposeAtNs;
         for (Watch watch : run.watches) {
             Slot slot = Objects.requireNonNull(catalog.slot(watch.slot));
             if (!isPast(slot, fence)) {
-                if (watch.silentAtNs == NEVER && blockedBelow[slot.lane().ordinal()] >= fence.version()) {
-                    watch.silentAtNs = now + LEASE_WAIT_NS + quietWaitNs(fence);
-                    watch.queryAtNs = now;
+                if (watch.silentAtNs == NEVER) {
+                    begin(fence, slot, watch, byLane.get(slot.lane().ordinal()), now);
                 }
                 if (now >= watch.queryAtNs) {
                     query(fence, slot, watch, now);
@@ -145,15 +155,31 @@ final class Barrier {
         checkAtNs = Math.min(checkAtNs, passAtNs);
     }
 
+    private void begin(Fence fence, Slot slot, Watch watch, Blocked blocked, long now) {
+        if (blocked.below() >= fence.version()) {
+            watch.silentAtNs = now + LEASE_WAIT_NS + quietWaitNs(fence);
+            watch.queryAtNs = now;
+            watch.retryNs = FIRST_RETRY_NS;
+        } else if (watch.asked.isEmpty()
+                && blocked.afterRestartBelow() >= fence.version()
+                && brokers.wordOutlivesRestart(lastHolder(slot))) {
+            watch.queryAtNs = now;
+        }
+    }
+
+    private static String lastHolder(Slot slot) {
+        return slot.broker().isEmpty() ? slot.deposed() : slot.broker();
+    }
+
     /** Whether all who held the slot before the fence have been through a barrier of their own. */
     private static boolean isPast(Slot slot, Fence fence) {
         return slot.deposed().isEmpty() && (slot.broker().isEmpty() || slot.epoch() > fence.version());
     }
 
     private void query(Fence fence, Slot slot, Watch watch, long now) {
-        watch.asked = slot.broker().isEmpty() ? slot.deposed() : slot.broker();
+        watch.asked = lastHolder(slot);
         watch.queryAtNs = now + watch.retryNs < watch.silentAtNs ? now + watch.retryNs : NEVER;
-        watch.retryNs += watch.retryNs / 2;
+        watch.retryNs = Math.min(watch.retryNs * 3 / 2, LONGEST_RETRY_NS);
         Link broker = mesh.link(watch.asked, Role.BROKER);
         if (broker != null) {
             broker.send(new FenceMessage.Query(fence.roomId(), fence.version()).write(out));

@@ -33,7 +33,7 @@ final class BrokerWatch {
     private long probedNs;
 
     /** An unbroken run of answers. */
-    private record Answers(long sinceNs, long lastNs) {}
+    private record Answers(long sinceNs, long lastNs, boolean outliveRestart) {}
 
     BrokerWatch(Env env, Mesh mesh) {
         this.env = env;
@@ -41,12 +41,17 @@ final class BrokerWatch {
         this.awakeSinceNs = env.nowNs();
     }
 
-    void onAnswer(Link broker) {
+    void onAnswer(Link broker, FenceMessage.Ack ack) {
         long now = env.nowNs();
-        answers.merge(
-                broker.node(),
-                new Answers(now, now),
-                (old, fresh) -> now - old.lastNs() < SILENT_AFTER_NS ? new Answers(old.sinceNs(), now) : fresh);
+        Answers old = answers.get(broker.node());
+        long sinceNs = old != null && now - old.lastNs() < SILENT_AFTER_NS ? old.sinceNs() : now;
+        answers.put(broker.node(), new Answers(sinceNs, now, ack.outlivesRestart()));
+    }
+
+    /** See {@link FenceMessage.Ack#outlivesRestart}. */
+    boolean wordOutlivesRestart(String broker) {
+        Answers run = answers.get(broker);
+        return run != null && run.outliveRestart();
     }
 
     void probe(String broker) {

@@ -60,8 +60,8 @@ public final class Registry implements Machine, Operations {
         proposer = new Proposer(context, mesh.catalog(), log);
         leases = new Leases(env, mesh.catalog(), proposer);
         voters = new Voters(env, state);
-        barrier = new Barrier(env, mesh, state, voters, proposer);
         brokers = new BrokerWatch(env, mesh);
+        barrier = new Barrier(env, mesh, state, voters, brokers, proposer);
         preflight = new Preflight(env, mesh.catalog(), brokers, proposer);
         warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
         calls = new Calls(env, state, voters, this::offer);
@@ -194,7 +194,7 @@ public final class Registry implements Machine, Operations {
             }
             case FenceMessage.Ack ack
             when from.role() == Role.BROKER -> {
-                brokers.onAnswer(from);
+                brokers.onAnswer(from, ack);
                 preflight.wake();
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);

@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * How far the bridges have got, and from that, which catalog version every lease from the cells must carry. A bridge's
@@ -55,10 +56,19 @@ final class Voters {
 
     /** From now on the cells can grant a broker of this lane no lease with a version below this. */
     long blockedBelow(Lane lane) {
-        long version = reachedByBlockingSet(catalog.voters(lane));
+        return blockedBelow(lane, this::reachedByBlockingSet);
+    }
+
+    /** The same for a broker that has restarted, and takes no lease from a lone voter before one from the registry. */
+    long blockedAfterRestartBelow(Lane lane) {
+        return blockedBelow(lane, voters -> voters.size() == 1 ? Long.MAX_VALUE : reachedByBlockingSet(voters));
+    }
+
+    private long blockedBelow(Lane lane, ToLongFunction<List<String>> reached) {
+        long version = reached.applyAsLong(catalog.voters(lane));
         for (FormerVoters former : state.formerVoters()) {
             if (former.lane() == lane && !isRetired(former)) {
-                version = Math.min(version, reachedByBlockingSet(former.voters()));
+                version = Math.min(version, reached.applyAsLong(former.voters()));
             }
         }
         return version;
@@ -100,9 +110,13 @@ final class Voters {
         return voters.isEmpty() ? Long.MAX_VALUE : versions[versions.length - blockingSetSize(voters)];
     }
 
-    /** The fewest voters who share one with every majority. */
+    /**
+     * The fewest voters who share two with every majority, since one may be lying. In a small cluster that would be all of
+     * them, and a dead cell would stop every hand-off, so there they share one.
+     */
     private static int blockingSetSize(List<String> voters) {
-        return voters.size() - voters.size() / 2;
+        int sharingOne = voters.size() - voters.size() / 2;
+        return sharingOne + 1 < voters.size() ? sharingOne + 1 : sharingOne;
     }
 
     private long version(String bridge) {

@@ -96,6 +96,8 @@ final class Lease {
                 .sorted()
                 .toArray();
         long byCells = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];
-        untilNs = Math.max(byCells, registry.untilNs(reckonedVersion));
+        long byRegistry = registry.untilNs(reckonedVersion);
+        // A lone voter may have missed a fence that passed on this broker's word before it restarted.
+        untilNs = voters.size() == 1 && byRegistry == 0 ? 0 : Math.max(byCells, byRegistry);
     }
 }

@@ -65,7 +65,7 @@ final class Witness {
                 : lastCaptureByRoom.get(query.room());
         // This broker's previous run may have admitted frames right up to this one's start.
         long quietNs = Math.min(now - Math.max(lastNs, startedNs), REMEMBER_NS);
-        asked.asker().send(new FenceMessage.Ack(query.room(), query.version(), quietNs).write(out));
+        asked.asker().send(new FenceMessage.Ack(query.room(), query.version(), quietNs, true).write(out));
         return true;
     }
 }

@@ -111,7 +111,8 @@ public final class SimNode {
         process.run(harness.machine(role(), machine));
     }
 
-    private NodeContext context(Env env) {
+    /** Its name and credentials in another process. */
+    public NodeContext context(Env env) {
         return new NodeContext(env, node, new Keyring(provision), seeds, tokens);
     }
 
