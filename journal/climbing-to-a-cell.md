@@ -52,3 +52,8 @@ seat that has been replaced sooner than the directory says so, since until then 
 
 The first real power cut found a bug in the drill and not in the relay: the keys that a host copied at its start were never
 synced, came back as empty files, and the nodes could not restart.
+
+The run that passed reported 22,882 in `seated_evicted`, with 1,620 listeners. The records put all of them in the two faults on the
+registry's hosts, which also held the brokers. With no feed anywhere, listeners rightly tried the other cell and were refused
+again and again, and the judge counted each refusal as a lost seat. Nobody had lost one. Killing every broker in a simulation
+of 100 listeners gave 1,080. It now counts once for each outage, and not while the listener's own server answers.

@@ -44,6 +44,11 @@ final class Visit implements ListenerEvents {
     private boolean refused;
     private boolean reconnecting;
 
+    /** Why it last stopped hearing, and whether that has been counted as the loss of its seat. */
+    private Cause outage = Cause.NONE;
+
+    private boolean evicted;
+
     /** Whether its own link or device gives it reason to change servers, and to hear less than others. */
     private boolean troubled;
 
@@ -160,6 +165,10 @@ final class Visit implements ListenerEvents {
 
     @Override
     public void onState(ListenerState state, Cause cause) {
+        if (!reconnecting) {
+            outage = cause;
+            evicted = false;
+        }
         reconnecting = state != ListenerState.LISTENING;
         tellAudit();
         if (!judging) {
@@ -169,7 +178,7 @@ final class Visit implements ListenerEvents {
         boolean refusal = cause == Cause.OVERLOADED || cause == Cause.UNAVAILABLE;
         if (refusal || state == ListenerState.ENDED) {
             checkAnswered(nowNs);
-            onTurnedAway(cause, nowNs);
+            onTurnedAway(cause, state == ListenerState.ENDED, nowNs);
         }
         if (state == ListenerState.ENDED) {
             place.crew.soon(() -> hangUp(false));
@@ -177,9 +186,11 @@ final class Visit implements ListenerEvents {
         }
     }
 
-    private void onTurnedAway(Cause cause, long nowNs) {
+    private void onTurnedAway(Cause cause, boolean ended, long nowNs) {
         if (seating != null) {
-            if (!troubled) {
+            // With no feed anywhere, a listener keeps its seat while other cells refuse it.
+            if (!troubled && !evicted && (outage != Cause.NO_FEED || ended)) {
+                evicted = true;
                 tally.moved(ear.who(), nowNs, true);
             }
             return;

@@ -62,6 +62,13 @@ class PlayerTest {
     }
 
     @Test
+    void countsNoEvictionOfListenersWhoKeptTheirSeatsWhileNoCellHadAFeed() {
+        Report report = play(SMALL + fault("crash", "broker", "all"));
+
+        assertThat(report.value(Key.SEATED_EVICTED)).isZero();
+    }
+
+    @Test
     void doesNotChargeTheRelayWithASpeakerWhoCrashed() {
         Report report = play(SMALL + fault("crash", "speaker", "carrying:match"));
         assertThat(report.problems()).isEmpty();
