@@ -32,10 +32,12 @@ import org.bouncycastle.tls.TlsUtils;
 import org.bouncycastle.tls.UseSRTPData;
 import org.jspecify.annotations.Nullable;
 
-/** One DTLS 1.2 handshake with the SRTP extension (RFC 5764), in either role. It blocks its thread. */
+/**
+ * One DTLS 1.2 handshake with the SRTP extension (RFC 5764), in either role. It blocks its thread until it is done or
+ * interrupted. The library's client and server are separate classes to extend, so each only forwards to the logic here.
+ */
 @SuppressWarnings({"rawtypes", "JdkObsolete"}) // Bouncy Castle passes extensions in raw Hashtables.
 final class Negotiation {
-    private static final int TIMEOUT_MS = 10_000;
     private static final int FIRST_RESEND_MS = 250;
 
     private final DtlsIdentity identity;
@@ -109,11 +111,6 @@ final class Negotiation {
         }
 
         @Override
-        public int getHandshakeTimeoutMillis() {
-            return TIMEOUT_MS;
-        }
-
-        @Override
         public int getHandshakeResendTimeMillis() {
             return FIRST_RESEND_MS;
         }
@@ -168,11 +165,6 @@ final class Negotiation {
             return new int[] {
                 CipherSuite.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, CipherSuite.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256
             };
-        }
-
-        @Override
-        public int getHandshakeTimeoutMillis() {
-            return TIMEOUT_MS;
         }
 
         @Override
