@@ -6,6 +6,8 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.web.Show.Packet;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -100,6 +102,21 @@ class WhepFailoverTest {
         show.call("latecomer", 8);
         show.run(1000);
         assertThat(show.session.status().mustMove()).isFalse();
+    }
+
+    @Test
+    void aFloodOfBadTokensTakesNoTurnFromAListener() throws Exception {
+        Show show = new Show(6);
+        Description offer = new Description(WhepPlayer.offer(new DtlsIdentity(), 1));
+        for (int i = 0; i < 3000; i++) {
+            for (int each = 0; each < 8; each++) {
+                show.edges.on(show.owner).play("forged", offer, show);
+            }
+            show.run(1);
+        }
+
+        show.call("latecomer", 7);
+        assertThat(show.counter(show.owner, "whep_players")).isEqualTo(2);
     }
 
     @Test

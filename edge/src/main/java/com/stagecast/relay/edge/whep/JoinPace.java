@@ -14,12 +14,13 @@ final class JoinPace {
     /** Allows 3 ms for a join's token, handshake and keys, and leaves half of the spare time spare. */
     private static final long COST_NS = 6 * Timing.MS;
 
-    private static final long LONGEST_WAIT_NS = 2 * Timing.SECOND;
+    static final long LONGEST_WAIT_NS = 2 * Timing.SECOND;
     private static final double MAX_LOAD = 0.9;
 
     private final Env env;
     private final int cores;
     private long nextTurnNs;
+    private long spacingNs;
 
     JoinPace(Env env, int cores) {
         this.env = env;
@@ -33,7 +34,13 @@ final class JoinPace {
         if (load > MAX_LOAD || waitNs > LONGEST_WAIT_NS) {
             return NO_TURN;
         }
-        nextTurnNs = env.nowNs() + waitNs + (long) (COST_NS / (cores - load));
+        spacingNs = (long) (COST_NS / (cores - load));
+        nextTurnNs = env.nowNs() + waitNs + spacingNs;
         return waitNs;
+    }
+
+    /** A turn that was taken will see no handshake. Or callers with bad tokens could use up everyone's. */
+    void giveBack() {
+        nextTurnNs -= spacingNs;
     }
 }

@@ -54,13 +54,13 @@ public final class Playback {
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
-    /** Asks the voice server for a seat, and answers the offer once it has one. */
+    /** Asks the voice server for a seat, and answers the offer once it has one and its turn has come. */
     public void play(String token, Description offer, Client client) {
         long waitNs = pace.waitNs();
         if (waitNs == JoinPace.NO_TURN) {
             client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
         } else {
-            timers.after(waitNs, () -> new Application(offer, client).submit(token));
+            new Application(offer, client, env.nowNs() + waitNs).submit(token);
         }
     }
 
@@ -130,10 +130,13 @@ public final class Playback {
     private final class Application implements LocalListeners.Events {
         private final Description offer;
         private final Client client;
+        private final long turnNs;
         private LocalListeners.Handle seat = () -> {};
         private @Nullable Player player;
+        private boolean refused;
 
-        Application(Description offer, Client client) {
+        Application(Description offer, Client client, long turnNs) {
+            this.turnNs = turnNs;
             this.offer = offer;
             this.client = client;
         }
@@ -144,8 +147,15 @@ public final class Playback {
 
         @Override
         public void onSeated(long room, String participant, byte[] pass) {
-            OwnedCohort cohort = cohortFor(room);
-            Player.Admission admission = new Player.Admission(seat, room, participant, pass);
+            timers.after(turnNs - env.nowNs(), () -> {
+                if (!refused) {
+                    answer(new Player.Admission(seat, room, participant, pass));
+                }
+            });
+        }
+
+        private void answer(Player.Admission admission) {
+            OwnedCohort cohort = cohortFor(admission.room());
             player = new Player(Playback.this, cohort, admission, offer, client);
             cohort.players.add(player);
             players.put(player.id(), player);
@@ -156,6 +166,8 @@ public final class Playback {
         @Override
         public void onEnded(Reason reason, int retryMs) {
             if (player == null) {
+                refused = true;
+                pace.giveBack();
                 client.onEnded(reason, retryMs);
             } else {
                 player.onSeatEnded(reason);

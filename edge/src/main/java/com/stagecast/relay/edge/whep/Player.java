@@ -25,7 +25,7 @@ final class Player implements Session, Connection.Events {
     private static final long WAIT_FOR_STANDBY_NS = 400 * Timing.MS;
 
     /** A client that reconnects while it still hears audio needs the old connection until the new one plays. */
-    private static final long LINGER_NS = 2 * Timing.SECOND;
+    private static final long LINGER_NS = JoinPace.LONGEST_WAIT_NS + 2 * Timing.SECOND;
 
     private final Playback playback;
     private final OwnedCohort cohort;
