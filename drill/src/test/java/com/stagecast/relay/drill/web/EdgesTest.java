@@ -23,8 +23,6 @@ import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -37,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -134,7 +131,7 @@ class EdgesTest {
 
     @Test
     void theSdkSpeaksAndListensWhenItsOnlyDoorTakesNoUdp() throws Exception {
-        try (ServerSocket door = forwardTcpOnly()) {
+        try (ServerSocket door = TcpOnly.doorTo(voice.bindOf(NodeConfig.Service.EDGE))) {
             String url = dir.relayUrl().replaceFirst("//[^/]+", "//127.0.0.1:" + door.getLocalPort());
             List<Frame> heard = new CopyOnWriteArrayList<>();
             try (Speaker speaker = speak(url);
@@ -199,31 +196,6 @@ class EdgesTest {
                 heard.add(frame);
             }
         });
-    }
-
-    private static ServerSocket forwardTcpOnly() throws IOException {
-        ServerSocket door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        InetSocketAddress edge = voice.bindOf(NodeConfig.Service.EDGE);
-        untilClosed(() -> {
-            while (true) {
-                Socket client = door.accept();
-                Socket server = new Socket(edge.getAddress(), edge.getPort());
-                untilClosed(() -> copy(client, server));
-                untilClosed(() -> copy(server, client));
-            }
-        });
-        return door;
-    }
-
-    private static long copy(Socket from, Socket to) throws IOException {
-        try (to) {
-            to.setTcpNoDelay(true);
-            return from.getInputStream().transferTo(to.getOutputStream());
-        }
-    }
-
-    private static void untilClosed(Callable<?> work) {
-        Thread.startVirtualThread(new FutureTask<>(work));
     }
 
     private static void write(Socket socket, String bytes) throws IOException {

@@ -10,9 +10,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,8 @@ final class Fallback {
     private static final int MAX_TUNNELS = 12;
     private static final int QUEUED_DATAGRAMS = 256;
 
-    private final Map<Address, String> doors;
-    private final List<String> gateways;
+    private final Map<Address, String> urls;
+    private final List<Address> doors;
     private final Counters counters;
     private final Runnable wake;
     private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
@@ -39,7 +41,9 @@ final class Fallback {
     private byte @Nullable [] question;
     private long unansweredSinceNs = Long.MAX_VALUE;
     private long tryUdpAtNs;
-    private int turn;
+    private int trialTurn;
+    private int tunnelTurn;
+    private boolean distrustReported;
 
     /** A datagram, and the address at the far end. */
     record Arrival(Address peer, byte[] datagram) {}
@@ -56,10 +60,10 @@ final class Fallback {
         }
     }
 
-    /** {@code doors} has the base URL of each door's HTTP server. {@code wake} is called from other threads. */
-    Fallback(Map<Address, String> doors, Counters counters, Runnable wake) {
-        this.doors = doors;
-        this.gateways = new ArrayList<>(doors.values());
+    /** {@code urls} has the base URL of each door's HTTP server. {@code wake} is called from other threads. */
+    Fallback(Map<Address, String> urls, Counters counters, Runnable wake) {
+        this.urls = urls;
+        this.doors = new ArrayList<>(urls.keySet());
         this.counters = counters;
         this.wake = wake;
     }
@@ -86,7 +90,7 @@ final class Fallback {
             return null;
         }
         tryUdpAtNs = nowNs + TRY_UDP_EVERY_NS;
-        return new Arrival(new ArrayList<>(doors.keySet()).get(turn++ % doors.size()), question);
+        return new Arrival(doors.get(trialTurn++ % doors.size()), question);
     }
 
     /** Tunnels stay open until they fall silent, since a server sends through one until it learns the new address. */
@@ -121,20 +125,45 @@ final class Fallback {
     }
 
     private boolean isInUse(long nowNs) {
-        return !gateways.isEmpty() && nowNs - UDP_UNANSWERED_NS > unansweredSinceNs;
+        return !doors.isEmpty() && nowNs - UDP_UNANSWERED_NS > unansweredSinceNs;
     }
 
     private Tunnel tunnelTo(Address to, long nowNs) {
         Route route = routes.get(to);
         if (route == null || (route.tunnel.isClosed() && nowNs - route.openedNs > REOPEN_AFTER_NS)) {
-            String door = doors.get(to);
-            String gateway = door != null ? door : gateways.get(turn++ % gateways.size());
-            String target =
-                    door != null ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
-            route = new Route(new Tunnel(gateway, "/v1/tunnel/" + target, bytes -> onArrival(to, bytes)), nowNs);
+            if (route != null) {
+                reportDistrust(route.tunnel);
+            }
+            route = new Route(open(to), nowNs);
             routes.put(to, route);
         }
         return route.tunnel;
+    }
+
+    private Tunnel open(Address to) {
+        boolean isDoor = urls.containsKey(to);
+        Address gateway = isDoor ? to : nextGateway();
+        String target = isDoor ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
+        return new Tunnel(
+                gateway.toSocketAddress(),
+                Objects.requireNonNull(urls.get(gateway)),
+                "/v1/tunnel/" + target,
+                bytes -> onArrival(to, bytes));
+    }
+
+    /** Doors take turns, so that a speaker's two lanes do not die with one node, and a dead door is passed over. */
+    private Address nextGateway() {
+        return doors.get(tunnelTurn++ % doors.size());
+    }
+
+    /** The application would see only a relay that does not answer, and trying again will not help. */
+    private void reportDistrust(Tunnel tunnel) {
+        if (tunnel.distrust() != null && !distrustReported) {
+            distrustReported = true;
+            Logger.getLogger(Fallback.class.getName())
+                    .warning("UDP gets no answer, and TLS to the relay failed: "
+                            + tunnel.distrust().getMessage());
+        }
     }
 
     private void onArrival(Address from, byte[] datagram) {

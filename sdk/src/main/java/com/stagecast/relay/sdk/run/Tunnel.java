@@ -3,11 +3,14 @@ package com.stagecast.relay.sdk.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Datagrams to and from one address, over a WebSocket. Two threads of its own do the blocking. */
 final class Tunnel {
@@ -15,6 +18,7 @@ final class Tunnel {
     private static final int QUEUED_DATAGRAMS = 16;
 
     private static final int SEND_BUFFER_BYTES = 16 * 1024;
+    private static final int CONNECT_MS = 3000;
     private static final byte[] END = {};
 
     private final BlockingQueue<byte[]> outgoing = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
@@ -22,13 +26,15 @@ final class Tunnel {
     private final Consumer<byte[]> receiver;
     private final Thread writer;
     private volatile Socket socket = new Socket();
+    private volatile @Nullable SSLHandshakeException distrust;
     private volatile boolean open;
     private volatile boolean closed;
 
-    Tunnel(String gateway, String path, Consumer<byte[]> receiver) {
+    /** A gateway's URL gives the name that its certificate must have, which other gateways may share. */
+    Tunnel(InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {
         this.path = path;
         this.receiver = receiver;
-        writer = daemon(() -> write(gateway));
+        writer = daemon(() -> write(gateway, url));
         writer.start();
     }
 
@@ -39,6 +45,12 @@ final class Tunnel {
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** Why TLS refused the gateway, if it did. */
+    @Nullable
+    SSLHandshakeException distrust() {
+        return distrust;
     }
 
     /** Lets a goodbye out first. */
@@ -58,14 +70,17 @@ final class Tunnel {
         }
     }
 
-    private void write(String gateway) {
+    private void write(InetSocketAddress gateway, String url) {
         try {
-            WebSocket connection = open(gateway, true);
+            WebSocket connection = open(gateway, url, true);
             daemon(() -> read(connection)).start();
             open = true;
             for (byte[] datagram = outgoing.take(); datagram.length > 0; datagram = outgoing.take()) {
                 connection.send(datagram);
             }
+            close();
+        } catch (SSLHandshakeException e) {
+            distrust = e;
             close();
         } catch (IOException | InterruptedException | IllegalArgumentException e) {
             close();
@@ -73,9 +88,11 @@ final class Tunnel {
     }
 
     /** A gateway's first message is empty if it carries the tunnel, and otherwise names the node that will. */
-    private WebSocket open(String gateway, boolean mayMove) throws IOException {
+    private WebSocket open(InetSocketAddress gateway, String url, boolean mayMove) throws IOException {
         socket.setSendBufferSize(SEND_BUFFER_BYTES);
-        WebSocket connection = new WebSocket(socket, URI.create(gateway + path));
+        socket.setTcpNoDelay(true);
+        socket.connect(gateway, CONNECT_MS);
+        WebSocket connection = new WebSocket(socket, URI.create(url + path));
         String elsewhere = new String(connection.receive().bytes(), UTF_8);
         if (elsewhere.isEmpty()) {
             return connection;
@@ -85,7 +102,8 @@ final class Tunnel {
         if (closed || !mayMove) {
             throw new IOException("the tunnel has no gateway");
         }
-        return open(elsewhere, false);
+        URI node = URI.create(elsewhere);
+        return open(new InetSocketAddress(node.getHost(), node.getPort()), elsewhere, false);
     }
 
     private void read(WebSocket connection) {

@@ -8,7 +8,6 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.security.SecureRandom;
@@ -28,7 +27,6 @@ final class WebSocket {
     private static final int MASKED = 0x80;
     private static final int TWO_BYTE_LENGTH = 126;
     private static final int MAX_HEADER_BYTES = 8192;
-    private static final int CONNECT_MS = 3000;
 
     private final SecureRandom random = new SecureRandom();
     private final DataInputStream in;
@@ -37,13 +35,10 @@ final class WebSocket {
     /** The first byte of its frame tells what kind it is. */
     record Message(int kind, byte[] bytes) {}
 
-    /** Connects to an http or https URL. Closing the socket, from any thread, ends every call. */
+    /** Opens an http or https URL on a connected socket. Closing that, from any thread, ends every call. */
     WebSocket(Socket socket, URI url) throws IOException {
         boolean secure = "https".equals(url.getScheme());
-        int port = url.getPort() > 0 ? url.getPort() : secure ? 443 : 80;
-        socket.setTcpNoDelay(true);
-        socket.connect(new InetSocketAddress(url.getHost(), port), CONNECT_MS);
-        Socket stream = secure ? secure(socket, url.getHost(), port) : socket;
+        Socket stream = secure ? secure(socket, url.getHost(), socket.getPort()) : socket;
         in = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
         out = stream.getOutputStream();
         upgrade(url);
