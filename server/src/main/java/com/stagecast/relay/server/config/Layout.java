@@ -29,16 +29,38 @@ public final class Layout {
      * voice servers has a directory of three members, and a smaller one of one.
      */
     public static List<Node> compact(int cells, int voiceServersPerCell, int seats, int firstPort) {
+        return compact(cells, voiceServersPerCell, seats, firstPort, 0);
+    }
+
+    /**
+     * The same, but up to two members of the registry move in with a cell's directory. That gives up the cells' isolation,
+     * and saves loading the log's libraries in two more processes, which is a fifth of a start on two cores.
+     */
+    public static List<Node> quickToStart(int cells, int voiceServersPerCell, int seats, int firstPort) {
+        return compact(cells, voiceServersPerCell, seats, firstPort, Math.min(2, cells));
+    }
+
+    private static List<Node> compact(
+            int cells, int voiceServersPerCell, int seats, int firstPort, int membersInCells) {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(firstPort, seats);
         for (int i = 0; i < 3; i++) {
-            layout.add("core-" + (i + 1), host, "", lane(i), i == 2, List.of(Role.BROKER, Role.REGISTRY));
+            layout.add(
+                    "core-" + (i + 1),
+                    host,
+                    "",
+                    lane(i),
+                    i == 2,
+                    i < membersInCells ? List.of(Role.BROKER) : List.of(Role.BROKER, Role.REGISTRY));
         }
         for (int cell = 1; cell <= cells; cell++) {
             for (int i = 0; i < voiceServersPerCell; i++) {
                 List<Role> roles = new ArrayList<>(List.of(Role.VOICE));
                 if (i < 2) {
                     roles.add(Role.BRIDGE);
+                }
+                if (i == 0 && cell <= membersInCells) {
+                    roles.add(Role.REGISTRY);
                 }
                 if (i < (voiceServersPerCell < 3 ? 1 : 3)) {
                     roles.add(Role.DIRECTORY);

@@ -31,7 +31,16 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
     /** For many nodes on a small machine: quick to start and lean, and enough for a few hundred listeners each. */
     public static final Jvm LIGHT = new Jvm(
             List.of(),
-            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-Xmn8m", "-Xmx256m", "-Xss512k"),
+            List.of(
+                    "-XX:+UseSerialGC",
+                    "-XX:TieredStopAtLevel=1",
+                    "-Xms24m",
+                    "-Xmn8m",
+                    "-Xmx256m",
+                    "-Xss512k",
+                    // Checking the bytecode of our own jars is a tenth of a start.
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:-BytecodeVerificationRemote"),
             NodeMain.class);
 
     public Jvm running(Class<?> otherMain) {

@@ -54,7 +54,7 @@ public final class LocalRig extends RealRig {
     public static LocalRig startCompact(Scenario scenario, Path folder) throws IOException {
         Scale scale = scenario.scale();
         int processes = 3 + scale.cells() * scale.voiceServersPerCell();
-        List<Node> nodes = com.stagecast.relay.server.config.Layout.compact(
+        List<Node> nodes = com.stagecast.relay.server.config.Layout.quickToStart(
                 scale.cells(), scale.voiceServersPerCell(), scale.seatsPerServer(), FreePorts.forNodes(processes));
         return start(scenario, new Layout(scale, nodes), new Alone(new ClusterDir(folder.toAbsolutePath())));
     }
