@@ -16,6 +16,11 @@ groups:
         expr: resets(stagecast_uptime_ms[10m]) >= 3
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} keeps restarting"}
+      - alert: CanaryDeaf
+        expr: max by (cell) (stagecast_canary{kind="deaf"}) == 1
+        for: 5s
+        labels: {severity: page}
+        annotations: {summary: "A listener who comes to {{ $labels.cell }} now gets no audio there"}
       - alert: OneLaneSilent
         expr: |
           (min by (cell, node) (rate(stagecast_frames_received_total{role="voice"}[15s])) == 0)
@@ -78,6 +83,11 @@ groups:
         for: 10s
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} cannot use its new key or certificate files, and keeps the old"}
+      - alert: KeysDiffer
+        expr: stagecast_key_serial < scalar(max(stagecast_key_serial))
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} lacks the last change of keys, and may still trust a revoked node"}
       - alert: CertificateExpiring
         expr: stagecast_certificate_expiry_seconds - time() < 21 * 86400
         labels: {severity: ticket}

@@ -6,6 +6,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
@@ -48,6 +49,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     private final Env env;
     private final Keyring keys;
     private final Setup setup;
+    private final Counter faults;
     private final ExecutorService submitter;
     private final Proposals proposals;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -81,6 +83,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         this.env = env;
         this.keys = keys;
         this.setup = setup;
+        faults = setup.counters().get("log_faults_total"); // there from the start, so that an alert sees its first rise
         submitter = Executors.newSingleThreadExecutor(thread("submit").factory());
         proposals = new Proposals(env, () -> running, submitter);
     }
@@ -132,7 +135,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                             setup.name(),
                             setup.group().name(),
                             rootCause(e));
-                    setup.counters().get("log_faults_total").increment();
+                    faults.increment();
                 }
             } while (!closing.await(RETRY_MS, TimeUnit.MILLISECONDS));
         } catch (IOException | InterruptedException | RuntimeException | Error e) {
