@@ -23,8 +23,8 @@ final class Bundling {
     /** Longer than a pause for breath, in which any server is idle. */
     private static final long EASE_AFTER_NS = 3 * Timing.SECOND;
 
-    /** What a queue in the network is given to empty, once bundles are at their largest. */
-    private static final long DRAIN_NS = 2 * Timing.SECOND;
+    /** What listeners are given to report on the largest bundles. */
+    private static final long DRAIN_NS = Timing.SECOND;
 
     private final Env env;
     private final boolean forced;

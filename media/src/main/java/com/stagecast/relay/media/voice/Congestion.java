@@ -13,8 +13,8 @@ final class Congestion {
     /** What one listener can report in a second, and so what is always allowed. */
     static final int MISSED_PER_SECOND = 50;
 
-    /** Listeners in trouble ping more often, so a word on a queue counts only after about the usual interval. */
-    static final long QUEUE_REPORT_NS = 2850 * Timing.MS;
+    /** A busy server is asked for no repairs, and hears of loss only with each ping. */
+    static final long MISSED_FOR_NS = 3 * Timing.SECOND;
 
     private static final double MISSED_SHARE = 0.1;
 
@@ -27,12 +27,6 @@ final class Congestion {
     /** With the largest bundles, twice this and nothing is in time. */
     private static final int JAMMED_ABOVE_MS = 120;
 
-    private static final double QUEUED_SHARE = 0.5;
-    private static final int QUEUED_PER_SECOND = 2;
-
-    /** At the usual rate of pings, these are 180 ms in which everybody's audio is queued. */
-    private static final double QUEUED_PER_LISTENER_AT_ONCE = 0.03;
-
     /** A cover plays for a second, so a ration adds 3% to the audio. At once it is one lost server's share, in a full cell. */
     private static final double COVERS_PER_FRAME = 0.03 / 50;
 
@@ -42,22 +36,20 @@ final class Congestion {
 
     private static final long BREAK_NS = 5 * Timing.SECOND;
 
-    /** While the network stays jammed, bundles lose one more frame this often. */
-    private static final long THIN_AGAIN_NS = 400 * Timing.MS;
+    /** Without word of the queue for this long, whole bundles are tried again. */
+    private static final long THIN_FOR_NS = 3 * Timing.SECOND;
 
-    private static final long RESTORE_NS = 2 * Timing.SECOND;
     private static final int MOST_THINNED = Ceiling.MOST_FRAMES - 2;
 
     private final Bundling bundling;
     private final Counter listeners;
     private final Counter breaks;
     private final Tolerance missed = new Tolerance(MISSED_PER_SECOND, MISSED_PER_LISTENER_AT_ONCE);
-    private final Tolerance queued = new Tolerance(QUEUED_PER_SECOND, QUEUED_PER_LISTENER_AT_ONCE);
-    private final Tolerance jammed = new Tolerance(QUEUED_PER_SECOND, QUEUED_PER_LISTENER_AT_ONCE);
+    private final QueuePoll queue = new QueuePoll();
     private final Tolerance covers = new Tolerance(COVERS_PER_SECOND, COVERS_PER_LISTENER_AT_ONCE);
     private long breakUntilNs;
     private long rationUntilNs;
-    private long thinnedNs;
+    private long thinUntilNs;
     private int thinned;
 
     Congestion(Counters counters, Bundling bundling) {
@@ -82,21 +74,23 @@ final class Congestion {
     }
 
     void onQueueReport(int queuedMs, long nowNs) {
-        queued.credit += QUEUED_SHARE;
-        if (queuedMs > QUEUED_ABOVE_MS && queued.isExceededBy(1, nowNs)) {
-            onOverrun(nowNs);
+        if (!queue.add(queuedMs, nowNs)) {
+            return;
         }
-        jammed.credit += QUEUED_SHARE;
-        boolean isJammed = queuedMs > JAMMED_ABOVE_MS && jammed.isExceededBy(1, nowNs);
-        if (isJammed && bundling.isDeepest(nowNs) && nowNs - thinnedNs >= THIN_AGAIN_NS) {
-            thinned = Math.min(MOST_THINNED, framesToLeaveOut(nowNs) + 1);
-            thinnedNs = nowNs;
+        thinned = framesToLeaveOut(nowNs);
+        thinUntilNs = nowNs + THIN_FOR_NS;
+        if (queue.sharedMs() <= QUEUED_ABOVE_MS) {
+            thinned = Math.max(0, thinned - 1);
+        } else if (!queue.isFalling()) {
+            boolean lastResort = queue.sharedMs() > JAMMED_ABOVE_MS && bundling.isDeepest(nowNs);
+            thinned = Math.min(MOST_THINNED, lastResort ? thinned + 1 : thinned);
+            onOverrun(nowNs);
         }
     }
 
-    /** How many frames of each bundle the network has no room for. Most of the audio in time beats all of it too late. */
+    /** How many frames of each bundle the network has no room for. Most audio in time beats all of it too late. */
     int framesToLeaveOut(long nowNs) {
-        return (int) Math.max(0, thinned - (nowNs - thinnedNs) / RESTORE_NS);
+        return nowNs < thinUntilNs ? thinned : 0;
     }
 
     /** Whether listeners should do without repairs. */
@@ -133,7 +127,7 @@ final class Congestion {
         }
 
         boolean isExceededBy(long cost, long nowNs) {
-            double most = perSecond + perListener * (double) listeners.value();
+            double most = perSecond * (double) MISSED_FOR_NS / Timing.SECOND + perListener * (double) listeners.value();
             double earned = perSecond * (double) (nowNs - creditedNs) / Timing.SECOND;
             double left = Math.min(most, credit + earned) - (double) cost;
             credit = Math.max(0, left);

@@ -173,8 +173,10 @@ final class RemoteSeat extends Seat {
     private void onCover(Request.Cover cover, long nowNs) {
         long coverNs = Request.COVER_MS * Timing.MS;
         if (!mayPlay(nowNs)) {
-            server.env.counters().dropped("cover_while_congested").increment();
-            catchUp(Mark.NONE, nowNs);
+            server.env
+                    .counters()
+                    .dropped("cover_while_congested")
+                    .increment(); // an answer would bring the next at once
         } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
             coverEndNs = nowNs + coverNs;
             place(nowNs);
@@ -190,7 +192,7 @@ final class RemoteSeat extends Seat {
     }
 
     private void onQueueReport(int queuedMs, long nowNs) {
-        if (nowNs - queueReportedNs >= Congestion.QUEUE_REPORT_NS) {
+        if (nowNs - queueReportedNs >= QueuePoll.REPORT_NS) {
             queueReportedNs = welcome == null ? nowNs : 0; // the first ping is not part of the rhythm
             if (state == State.SEATED) {
                 server.fanOut.congestion.onQueueReport(queuedMs, nowNs);
@@ -199,7 +201,8 @@ final class RemoteSeat extends Seat {
     }
 
     private void onLossReport(int missedInAll, long nowNs) {
-        long most = Math.min(nowNs - missedAtNs, Timing.SECOND) * Congestion.MISSED_PER_SECOND / Timing.SECOND;
+        long most =
+                Math.min(nowNs - missedAtNs, Congestion.MISSED_FOR_NS) * Congestion.MISSED_PER_SECOND / Timing.SECOND;
         long fresh = Math.clamp((long) missedInAll - missed, 0, most);
         if (fresh > 0) {
             missed = missedInAll;

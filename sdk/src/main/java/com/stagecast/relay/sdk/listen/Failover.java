@@ -14,6 +14,9 @@ final class Failover {
     private static final long TAKE_OVER_AFTER_NS = 500 * Timing.MS;
     private static final long FAILED_AFTER_NS = 60 * Timing.MS;
 
+    /** Where both servers lose datagrams, a shorter run of them says nothing about which is the better. */
+    private static final int DATAGRAMS_BEYOND_LUCK = 12;
+
     /** Any server falls behind while it waits for the slower lane, so only one that never draws level is left. */
     private static final long TAKE_OVER_FROM_LAGGARD_NS = 2 * Timing.SECOND;
 
@@ -112,11 +115,13 @@ final class Failover {
             return false;
         } else if (server == null || moving) {
             return true;
-        } else if (isLeaking(server, nowNs)
-                && server.missedNs() - Math.max(standby.soundSinceNs(), standby.missedNs()) >= TAKE_OVER_AFTER_NS) {
+        }
+        long beyondLuckNs = Math.max(TAKE_OVER_AFTER_NS, DATAGRAMS_BEYOND_LUCK * server.holdNs());
+        if (isLeaking(server, nowNs)
+                && server.missedNs() - Math.max(standby.soundSinceNs(), standby.missedNs()) >= beyondLuckNs) {
             return true;
         }
-        long proofNs = standby.isBusy() || gate.isLossy(nowNs) ? TAKE_OVER_AFTER_NS : FAILED_AFTER_NS;
+        long proofNs = standby.isBusy() || gate.isLossy(nowNs) ? beyondLuckNs : FAILED_AFTER_NS;
         boolean failed = failedSinceNs != 0 && nowNs - failedSinceNs >= proofNs;
         return failed
                 ? nowNs - standby.soundSinceNs() >= TAKE_OVER_AFTER_NS

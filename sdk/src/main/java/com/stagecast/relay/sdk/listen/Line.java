@@ -29,6 +29,9 @@ final class Line {
     private static final long LOSSY_PING_AGAIN_NS = 220 * Timing.MS;
     private static final long LONGEST_PING_AGAIN_NS = 600 * Timing.MS;
 
+    /** Losing the seat would cost a busy server more than the pings do. */
+    private static final long LEASE_AT_RISK_NS = 2 * Timing.SECOND;
+
     /** The first audio after a slow handshake cannot be dated until a ping has been answered. */
     private static final long FIRST_AUDIO_NS = 250 * Timing.MS;
 
@@ -361,9 +364,10 @@ final class Line {
         pingedNs = nowNs;
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
         // On a lossy link that still brings audio, a burst must not outlast the lease.
-        long longestNs = missed > 0 && isSound(nowNs) ? LOSSY_PING_AGAIN_NS : LONGEST_PING_AGAIN_NS;
+        long longestNs = missed > 0 && isPlaying(nowNs) ? LOSSY_PING_AGAIN_NS : LONGEST_PING_AGAIN_NS;
         longestNs = claiming && isSound(nowNs) && nowNs > unansweredSinceNs ? CLAIM_AGAIN_NS : longestNs;
-        pingAtNs = nowNs + (isBusy() ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, longestNs));
+        boolean spare = isBusy() && nowNs - unansweredSinceNs < LEASE_AT_RISK_NS;
+        pingAtNs = nowNs + (spare ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, longestNs));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }
 
