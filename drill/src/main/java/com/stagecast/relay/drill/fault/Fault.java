@@ -32,7 +32,9 @@ public record Fault(
         CLOCK_STEP,
         CRASH_LOOP,
         FLOOD,
-        ROLLING_RESTART
+        ROLLING_RESTART,
+        /** An operator drains the victims within half of the fault's time, and stops them at that deadline. */
+        DRAIN
     }
 
     /** A scenario's {@code role}. A speaker is a client, so whoever plays it injects its faults, on its device. */
@@ -45,7 +47,10 @@ public record Fault(
         CONTROL,
         SPEAKER,
         MACHINE,
-        CELL
+        CELL,
+        /** All brokers and bridges of that lane. */
+        LANE_A,
+        LANE_B
     }
 
     /** A scenario's {@code pick}, without its group. */
@@ -60,6 +65,8 @@ public record Fault(
         NOT_CARRYING_SPEAKER,
         ONE_CELL,
         LARGEST_MINORITY,
+        /** Among those that another fault is troubling. Every other pick leaves them out. */
+        SICK,
         ALL
     }
 

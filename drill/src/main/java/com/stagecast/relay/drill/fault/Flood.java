@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * A bad deploy, running beside the role with the role's own credentials. It sends noise at the role's neighbours in the
- * drill's cluster, and from a cell also opens links out of it and fills them with requests and nonsense.
+ * drill's cluster, and from a cell also opens links out of it and fills them with requests, nonsense and forgeries.
  */
 final class Flood {
     private static final long INTERVAL_NS = 2 * Timing.MS;
@@ -32,6 +32,7 @@ final class Flood {
 
     private final Env env;
     private final Mesh mesh;
+    private final Forger forger;
     private final RandomGenerator luck;
     private final List<Role> outside;
     private final List<Address> neighbours;
@@ -42,7 +43,8 @@ final class Flood {
     Flood(NodeContext context, Role role, RandomGenerator luck) {
         this.luck = luck;
         env = context.env();
-        mesh = new Mesh(context, role);
+        mesh = new Mesh(Forger.guessingCoreKey(context), role);
+        forger = new Forger(context, mesh);
         outside = switch (role) {
             case BRIDGE -> List.of(Role.BROKER);
             case DIRECTORY -> List.of(Role.REGISTRY);
@@ -75,7 +77,11 @@ final class Flood {
                 outside.forEach(peer -> mesh.links(peer).forEach(this::sendRequest));
             }
         }
-        return outside.isEmpty() ? burstAtNs : Math.min(burstAtNs, mesh.onTick());
+        if (outside.isEmpty()) {
+            return burstAtNs;
+        }
+        forger.onTick();
+        return Math.min(burstAtNs, mesh.onTick());
     }
 
     private void sendNoise() {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.fault;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Fleet.DiskAction;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 
 /** Turns each fault into steps on a {@link Fleet}, and undoes them. It belongs to the director. */
 public final class Injector {
@@ -21,7 +21,7 @@ public final class Injector {
 
     private final Fleet fleet;
     private final Timer timer;
-    private final ObjLongConsumer<Node> drain;
+    private final Consumer<Write<?>> operator;
     private final SplittableRandom seeds;
     private final List<Active> active = new ArrayList<>();
     private final Set<String> destroyed = new HashSet<>();
@@ -44,10 +44,10 @@ public final class Injector {
     /**
      * Starts with no fault.
      *
-     * @param drain asks the cluster to empty a voice server within a time, or with 0 to use it again
+     * @param operator makes a change to the cluster, as an operator would
      */
-    public Injector(Fleet fleet, Timer timer, ObjLongConsumer<Node> drain, long seed) {
-        this.drain = drain;
+    public Injector(Fleet fleet, Timer timer, Consumer<Write<?>> operator, long seed) {
+        this.operator = operator;
         this.fleet = fleet;
         this.timer = timer;
         seeds = new SplittableRandom(seed);
@@ -120,6 +120,7 @@ public final class Injector {
             case DISK_ROLLBACK -> damage(victims, DiskAction.ROLL_BACK);
             case CRASH_LOOP -> crashLoop(started);
             case ROLLING_RESTART -> rollingRestart(started);
+            case DRAIN -> drain(started);
             case SLOW_DISK,
                     LOSSY,
                     DELAY,
@@ -147,6 +148,10 @@ public final class Injector {
                 revive(victims, fleet::start);
             }
             case POWER_LOSS, DISK_LOSS, DISK_ROLLBACK, CRASH_LOOP -> revive(victims, fleet::start);
+            case DRAIN -> {
+                revive(victims, fleet::start);
+                drains(ended).forEach(drain -> operator.accept(new Write.CancelDrain(drain.target(), drain.name())));
+            }
             default -> {} // Its victims never stopped, or are down in another fault that goes on.
         }
     }
@@ -194,13 +199,29 @@ public final class Injector {
                     nodes.stream().filter(node -> node.has(Role.VOICE)).toList();
             long turnNs = roll.fault.forNs() / machines.size();
             later(roll, i * turnNs, () -> {
-                servers.forEach(node -> drain.accept(node, turnNs / 3));
+                servers.forEach(node ->
+                        operator.accept(new Write.Drain(Write.Target.NODE, node.name(), turnNs / 3 / Timing.MS)));
                 timer.at(timer.nowNs() + turnNs / 2, () -> {
                     nodes.stream().filter(node -> !isDestroyed(node)).forEach(this::restart);
-                    servers.forEach(node -> drain.accept(node, 0));
+                    servers.forEach(node -> operator.accept(new Write.CancelDrain(Write.Target.NODE, node.name())));
                 });
             });
         }
+    }
+
+    private void drain(Active drain) {
+        drains(drain).forEach(operator);
+        later(drain, drain.fault.forNs() / 2, () -> drain.victims.forEach(node -> silence(node, fleet::kill)));
+    }
+
+    private static List<Write.Drain> drains(Active drain) {
+        boolean cells = drain.fault.target() == Fault.Target.CELL;
+        return drain.victims.stream()
+                .map(cells ? Node::cell : Node::name)
+                .distinct()
+                .map(name -> new Write.Drain(
+                        cells ? Write.Target.CELL : Write.Target.NODE, name, drain.fault.forNs() / 2 / Timing.MS))
+                .toList();
     }
 
     private void restart(Node node) {
@@ -259,7 +280,8 @@ public final class Injector {
 
     /** A cell is out of service if it is the target, or if it has lost all of its voice servers or bridges. */
     private List<String> failedCells(Fault fault, List<Node> victims) {
-        if (List.of(Kind.ROLLING_RESTART, Kind.CLOCK_STEP, Kind.SLOW_DISK).contains(fault.kind())) {
+        if (List.of(Kind.ROLLING_RESTART, Kind.DRAIN, Kind.CLOCK_STEP, Kind.SLOW_DISK)
+                .contains(fault.kind())) {
             return List.of();
         }
         return victims.stream()
@@ -279,7 +301,7 @@ public final class Injector {
 
     private static boolean silences(Kind kind) {
         return switch (kind) {
-            case SLOW_DISK, LOSSY, DELAY, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART -> false;
+            case SLOW_DISK, LOSSY, DELAY, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART, DRAIN -> false;
             default -> true;
         };
     }

@@ -69,6 +69,7 @@ final class Picker {
         return switch (fault.pick()) {
             case ALL -> flatten(all);
             case RANDOM -> best(spare, _ -> 0);
+            case SICK -> best(all, _ -> 0);
             case MOST_ROLES -> best(spare, node -> node.roles().size());
             case MOST_ROOMS -> target == Target.BROKER ? busiestBroker(spare) : mostRooms(spare);
             case BUSIEST, CARRYING, LEADER -> carrying(target, spare);
@@ -80,17 +81,23 @@ final class Picker {
     }
 
     private List<List<Node>> candidates(Target target) {
-        List<Node> well =
-                nodes.stream().filter(node -> !ailing.contains(node.name())).toList();
+        List<Node> eligible = nodes.stream()
+                .filter(node -> ailing.contains(node.name()) == (fault.pick() == Pick.SICK))
+                .toList();
         return switch (target) {
-            case MACHINE -> groupBy(well, Node::machine);
+            case MACHINE -> groupBy(eligible, Node::machine);
             case CELL ->
-                groupBy(well.stream().filter(node -> !node.cell().isEmpty()).toList(), Node::cell);
+                groupBy(eligible.stream().filter(node -> !node.cell().isEmpty()).toList(), Node::cell);
             case VOICE, BRIDGE, BROKER, REGISTRY, DIRECTORY ->
-                well.stream()
+                eligible.stream()
                         .filter(node -> node.has(Role.valueOf(target.name())))
                         .map(List::of)
                         .toList();
+            case LANE_A, LANE_B ->
+                List.of(eligible.stream()
+                        .filter(node -> node.has(Role.BROKER) || node.has(Role.BRIDGE))
+                        .filter(node -> node.lane() == (target == Target.LANE_A ? Lane.A : Lane.B))
+                        .toList());
             case CONTROL, SPEAKER -> List.of();
         };
     }
@@ -105,6 +112,7 @@ final class Picker {
                 Lane first = firstLane(node -> flatten(bridges).stream().anyMatch(bridge -> sameCell(bridge, node)));
                 yield best(bridges, node -> node.lane() == first ? 1 : 0);
             }
+            case LANE_A, LANE_B -> flatten(candidates);
             case VOICE, MACHINE, CELL, CONTROL, SPEAKER ->
                 best(having(candidates, node -> node.has(Role.VOICE)), this::listeners);
         };

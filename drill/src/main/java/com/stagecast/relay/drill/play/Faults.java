@@ -109,7 +109,7 @@ final class Faults {
 
     /** A write to the registry is a new room, and a write to a directory is a join. */
     private void timeControl(Fault fault, Incident incident, Injection injection, long fromNs) {
-        if (!stage.rig.share().directs()) {
+        if (!stage.rig.share().directs() || fault.kind() == Fault.Kind.DRAIN) {
             return;
         }
         // Of many hosts, only the leader's own knows that it was picked.

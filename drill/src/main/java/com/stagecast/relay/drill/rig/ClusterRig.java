@@ -10,7 +10,6 @@ import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Injector;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,7 +36,7 @@ public abstract class ClusterRig implements Rig {
         this.fleet = fleet;
         this.timer = timer;
         backend = new Backend(operations, timer);
-        injector = new Injector(fleet, timer, this::drain, seed);
+        injector = new Injector(fleet, timer, this::change, seed);
         random = new SplittableRandom(~seed);
     }
 
@@ -114,13 +113,6 @@ public abstract class ClusterRig implements Rig {
     private void enrol(Node node) {
         change(new Write.PutNode(node));
         fleet.start(node);
-    }
-
-    private void drain(Node node, long withinNs) {
-        change(
-                withinNs == 0
-                        ? new Write.CancelDrain(Write.Target.NODE, node.name())
-                        : new Write.Drain(Write.Target.NODE, node.name(), withinNs / Timing.MS));
     }
 
     private void change(Write<?> write) {

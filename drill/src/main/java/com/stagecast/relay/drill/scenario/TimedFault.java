@@ -56,6 +56,9 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
 
     private static Fault fault(Table in, List<RoomGroup> groups, RandomGenerator random) {
         Kind kind = in.choice("do", Kind.CRASH);
+        if (kind == Kind.DRAIN) {
+            in.require("for_s");
+        }
         String[] written = in.text("pick", "random").split(":", 2);
         Pick pick = in.choice("pick", written[0], Pick.class);
         String group = written.length == 2 ? written[1] : "";

@@ -121,6 +121,18 @@ class InjectorTest implements Audience {
     }
 
     @Test
+    void aFloodingCellsForgeriesArriveAndAreRefused() {
+        inject(Kind.FLOOD, Target.CELL, Pick.RANDOM);
+        run(5 * SECOND);
+
+        assertThat(cluster.nodes(Role.BROKER)).anyMatch(node -> node.counter("dropped_total:forged_entry") > 0);
+        assertThat(cluster.nodes(Role.BROKER))
+                .map(node -> node.machine(Broker.class).catalog().room("match"))
+                .allMatch(room -> room.floor().speaker().isEmpty());
+        assertThat(cluster.ok(new Read.GetRoom("match")).floor().speaker()).isEmpty();
+    }
+
+    @Test
     void aFloodsNoiseIsNotTakenForAudioToADeadServer() {
         inject(Kind.DESTROY, Target.VOICE, Pick.BUSIEST);
         run(11 * SECOND);

@@ -6,7 +6,6 @@ import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.drill.rig.LinkedDevice;
 import com.stagecast.relay.drill.rig.Port;
 import com.stagecast.relay.drill.rig.Shard;
-import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.env.Address;
@@ -47,7 +46,6 @@ public final class SwarmShard implements Shard, AutoCloseable {
         this.clock = clock;
         this.steer = steer;
         ghostsLeft = maxGhosts;
-        swarm.post(Priority.AUDIO::take); // Nodes that start beside the clients must not make them late.
         alarm = swarm.ask(swarm::open).join();
         swarm.post(() -> alarm.start(new Alarm()));
     }
