@@ -28,8 +28,6 @@ public abstract class Loop implements AutoCloseable {
     private static final int MAX_POSTED_PER_TURN = 256;
     private static final long RETRY_TICK_NS = 10 * Timing.MS;
     private static final long STALL_WINDOW_NS = 60 * Timing.SECOND;
-    private static final long NAP_NS = Timing.MS;
-    private static final long MOST_RESTED_NS = 8 * NAP_NS;
     private static final long HUNG_NS = 10 * Timing.SECOND;
 
     private final Counters counters = new Counters();
@@ -48,7 +46,6 @@ public abstract class Loop implements AutoCloseable {
     private long stallNs;
     private long previousStallNs;
     private long nextLogNs;
-    private long restedNs;
 
     protected Loop(String name, int... watchedFds) throws IOException {
         waiter = new Waiter(watchedFds);
@@ -201,7 +198,7 @@ public abstract class Loop implements AutoCloseable {
         if (dueNs > fromNs && postedByItself.isEmpty()) {
             sleeping.set(true);
             if (posted.isEmpty()) {
-                await(fromNs, dueNs);
+                waiter.await(dueNs - fromNs);
                 // Oversleeping, as in a collector's pause, is a stall like any other.
                 wokeNs = Math.min(nowNs(), dueNs);
                 meter.slept(wokeNs - fromNs);
@@ -209,21 +206,6 @@ public abstract class Loop implements AutoCloseable {
             sleeping.set(false);
         }
         lastTurnNs = wokeNs;
-    }
-
-    /**
-     * Falling asleep and waking costs as much as handling several datagrams. So a loop that keeps being woken at once
-     * lets them gather for a moment, as a network card does. One that is seldom woken still takes each as it comes.
-     */
-    private void await(long fromNs, long dueNs) {
-        if (restedNs < 0) {
-            waiter.nap(Math.min(NAP_NS, dueNs - fromNs));
-            restedNs += nowNs() - fromNs - NAP_NS * 9 / 10;
-        } else {
-            waiter.await(dueNs - fromNs);
-            restedNs += nowNs() - fromNs - NAP_NS * 9 / 10;
-        }
-        restedNs = Math.clamp(restedNs, -MOST_RESTED_NS, MOST_RESTED_NS);
     }
 
     /** The worst stall covers the last one to two minutes, so that no scrape misses it and an alert can end. */
