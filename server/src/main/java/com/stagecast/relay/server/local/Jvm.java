@@ -22,10 +22,16 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData");
 
-    /** For a node under real load. The launcher gives {@code stagecast node} the same collector. */
+    /** For a node under real load. The launcher gives {@code stagecast node} the same collector and headers. */
     public static final Jvm LOADED = new Jvm(
             List.of(),
-            List.of("-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=256m", "-Xmx1g", "-XX:+AlwaysPreTouch"),
+            List.of(
+                    "-XX:+UseZGC",
+                    "-XX:+UseCompactObjectHeaders",
+                    "-Xms256m",
+                    "-XX:SoftMaxHeapSize=256m",
+                    "-Xmx1g",
+                    "-XX:+AlwaysPreTouch"),
             NodeMain.class);
 
     /** For many nodes on a small machine: quick to start and lean, and enough for a few hundred listeners each. */

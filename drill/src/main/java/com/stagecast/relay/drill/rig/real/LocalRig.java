@@ -71,7 +71,7 @@ public final class LocalRig extends RealRig {
             rig.awaitReady(fleet, director);
             rig.injector().copyDisks();
             director.setZero(System.nanoTime());
-            rig.addShards(scenario, director, premises.network());
+            rig.addShards(scenario, director, premises);
             return rig;
         } catch (IOException | RuntimeException e) {
             stop.run();
@@ -115,15 +115,23 @@ public final class LocalRig extends RealRig {
 
     /** How many threads of this machine carry a scenario's clients. */
     static int shardsFor(Scenario scenario) {
-        long listeners = ProcessFleet.listeners(scenario);
-        int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-        return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, most) + 1;
+        return shardsFor(scenario, Runtime.getRuntime().availableProcessors() / 2);
     }
 
-    private void addShards(Scenario scenario, Director director, Network network) throws IOException {
-        for (int i = shardsFor(scenario); i > 0; i--) {
+    private static int shardsFor(Scenario scenario, int cores) {
+        long listeners = ProcessFleet.listeners(scenario);
+        return Math.clamp(Math.ceilDiv(listeners, LISTENERS_PER_SHARD), 1, Math.max(1, cores)) + 1;
+    }
+
+    private void addShards(Scenario scenario, Director director, Alone premises) throws IOException {
+        // Voice servers that have cores of their own leave most of these to the clients.
+        int cores = Runtime.getRuntime().availableProcessors();
+        for (int i = shardsFor(scenario, premises.voice().isPinned() ? cores * 4 / 5 : cores / 2); i > 0; i--) {
             add(new SwarmShard(
-                    network.swarm("clients-" + i, false), director, Integer.MAX_VALUE, UnaryOperator.identity()));
+                    premises.network().swarm("clients-" + i, false),
+                    director,
+                    Integer.MAX_VALUE,
+                    UnaryOperator.identity()));
         }
     }
 

@@ -44,7 +44,7 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
         return isPinned() ? jvm.under(new Cpus(List.of(cpus.numbers().get(rank % cpus.count()))).pin()) : jvm;
     }
 
-    private boolean isPinned() {
+    boolean isPinned() {
         return cpus.count() > 0;
     }
 }
