@@ -15,11 +15,21 @@ const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProces
   }
 });`;
 
+const TAP = `onrtctransform = ({ transformer }) => {
+  const transform = (frame, out) => {
+    postMessage(frame.getMetadata().rtpTimestamp);
+    out.enqueue(frame);
+  };
+  transformer.readable.pipeThrough(new TransformStream({ transform })).pipeTo(transformer.writable);
+};`;
+
 export class Probe {
   listener: Listener | undefined;
   speaker: Speaker | undefined;
   states: string[] = [];
-  frames: { sequence: number; atMs: number }[] = [];
+  frames: { sequence: number; captureMs: number }[] = [];
+  /** Where each packet that the stock player has accepted stands on the RTP clock. */
+  packetsMs: number[] = [];
   #peer: RTCPeerConnection | undefined;
   #stream: MediaStream | undefined;
 
@@ -27,7 +37,11 @@ export class Probe {
   async playStock(url: string, token: string): Promise<string> {
     const peer = new RTCPeerConnection();
     this.#peer = peer;
-    this.#stream = new MediaStream([peer.addTransceiver("audio", { direction: "recvonly" }).receiver.track]);
+    const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
+    const tap = new Worker(URL.createObjectURL(new Blob([TAP], { type: "text/javascript" })));
+    tap.onmessage = ({ data }) => this.packetsMs.push(data / 48);
+    receiver.transform = new RTCRtpScriptTransform(tap);
+    this.#stream = new MediaStream([receiver.track]);
     document.body.append(Object.assign(new Audio(), { autoplay: true, srcObject: this.#stream }));
     peer.onconnectionstatechange = () => this.states.push(peer.connectionState);
     await peer.setLocalDescription();
@@ -65,8 +79,9 @@ export class Probe {
     socket.binaryType = "arraybuffer";
     socket.onopen = () => [token, "0"].map((text) => socket.send(text));
     socket.onmessage = ({ data }) => {
-      if (typeof data === "string") socket.send("0");
-      else this.frames.push({ sequence: Number(new DataView(data).getBigUint64(8)), atMs: performance.now() });
+      if (typeof data === "string") return socket.send("0");
+      const field = (at: number) => Number(new DataView(data).getBigUint64(at));
+      this.frames.push({ sequence: field(8), captureMs: field(16) / 1000 });
     };
   }
 

@@ -104,6 +104,20 @@ class SpeakerTest {
     }
 
     @Test
+    void aSourceWhoseEncoderDiesGivesWayAlthoughItsNodeLives() {
+        Stage.Caster main = stage.ann(new SpeakerOptions(0, true));
+        stage.run(SECOND);
+        Stage.Caster backup = stage.ann(new SpeakerOptions(0, true));
+        stage.run(2 * SECOND);
+        main.talking = false;
+        stage.run(2 * SECOND);
+
+        assertThat(stage.finish(backup)).containsAll(main.sent).containsAll(backup.sent);
+        assertThat(backup.sent).hasSizeGreaterThan(75);
+        assertThat(stage.longestGapMs()).isLessThan(500);
+    }
+
+    @Test
     void reachesAReplacementBrokerAfterHerTokenExpiredButCannotStartAfreshWithIt() {
         long nowMs = stage.cluster.wallMs();
         String token = stage.cluster.token(
