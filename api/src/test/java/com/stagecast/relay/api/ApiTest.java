@@ -31,12 +31,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -218,6 +221,53 @@ class ApiTest {
                         new Read.ListWebhooks(),
                         new Write.RemoveCell("mine")))
                 .allMatch(request -> problem(request) == Problem.FORBIDDEN);
+    }
+
+    @Test
+    void refusesEveryEndpointToAnotherRoomsAdmin() throws Exception {
+        Map<String, Object> required = Map.of(
+                "room",
+                "x",
+                "cells",
+                List.of(),
+                "speaker",
+                "x",
+                "url",
+                "http://127.0.0.1/",
+                "within_ms",
+                1,
+                "roles",
+                List.of("broker"),
+                "machine",
+                "x",
+                "address",
+                "127.0.0.1:7000");
+        String authorization = "Bearer " + registry.token(Claims.Access.ADMIN, "mine", 60_000);
+        for (Endpoint endpoint : Endpoints.ALL) {
+            Map<String, Object> fields = new HashMap<>(required);
+            fields.keySet().retainAll(endpoint.fields().keySet());
+            // A cell, a node or a webhook that shares the room's name is no more the token's than any other.
+            String target = endpoint.path().replace("{name}", "mine").replaceAll("\\{\\w+}", "x");
+            String body = endpoint.hasBody() ? Json.MAPPER.writeValueAsString(fields) : "";
+
+            assertThat(send(endpoint.method(), target, body, "Authorization", authorization)
+                            .status())
+                    .as("%s %s", endpoint.method(), target)
+                    .isEqualTo(403);
+        }
+    }
+
+    @Test
+    void refusesAnyPresenceCursorThatNoPageGave() {
+        ok(new Write.CreateRoom("final"));
+        Random random = new Random(1);
+        List<String> pieces = List.of("west", ".", ".7", "~", "-1", "9".repeat(19), "é");
+        for (int round = 0; round < 100; round++) {
+            String cursor = random.ints(2 + random.nextInt(4), 0, pieces.size())
+                    .mapToObj(pieces::get)
+                    .collect(Collectors.joining());
+            assertThat(problem(new Read.ListPresence("final", cursor + "x"))).isEqualTo(Problem.INVALID);
+        }
     }
 
     @Test

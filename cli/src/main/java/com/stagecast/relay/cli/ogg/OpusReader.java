@@ -44,6 +44,7 @@ public final class OpusReader {
         int nextPage;
         boolean inTags = true;
         boolean inLostPacket;
+        boolean inPacket;
         /** Where granule 0 lies on the timeline. A recording of a live stream starts at any granule. */
         @Nullable
         Long originUs;
@@ -113,7 +114,9 @@ public final class OpusReader {
 
     /** The audio packets that end on this page. */
     private List<byte[]> split(Link stream, Page page) {
-        if (page.number() != stream.nextPage) {
+        // The halves of two different packets must not be taken for one (RFC 7845, section 3).
+        boolean mismatched = page.lacing().length > 0 && page.has(Page.CONTINUES) != stream.inPacket;
+        if (page.number() != stream.nextPage || mismatched) {
             partial.reset();
             stream.inLostPacket = page.has(Page.CONTINUES);
         }
@@ -127,7 +130,8 @@ public final class OpusReader {
                 partial.write(page.body(), at, length);
             }
             at += length;
-            if (length < Page.FULL_SEGMENT) {
+            stream.inPacket = length == Page.FULL_SEGMENT;
+            if (!stream.inPacket) {
                 if (partial.size() > 0) {
                     packets.add(partial.toByteArray());
                 }

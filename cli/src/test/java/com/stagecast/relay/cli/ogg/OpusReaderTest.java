@@ -68,6 +68,20 @@ class OpusReaderTest {
     }
 
     @Test
+    void dropsHalfAPacketWhoseOtherHalfIsNotThere() throws IOException {
+        Page head = pages(file("opusenc.opus")).getFirst();
+        int serial = head.serial();
+        List<Packet> packets = read(bytes(List.of(
+                head,
+                new Page(0, 0, serial, 1, new byte[] {9}, new byte[9]),
+                new Page(Page.CONTINUES, 480, serial, 2, new byte[] {5, 6}, new byte[11]),
+                new Page(0, -1, serial, 3, new byte[] {(byte) 255}, new byte[255]),
+                new Page(0, 960, serial, 4, new byte[] {7}, new byte[7]))));
+
+        assertThat(packets).map(packet -> packet.bytes().length).containsExactly(6, 7);
+    }
+
+    @Test
     void readsBackPacketsOfEveryDurationAndSize() throws IOException {
         Random random = new Random(1);
         List<byte[]> written = new ArrayList<>();

@@ -8,6 +8,8 @@ import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.KeyOperation;
+import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
@@ -32,6 +34,18 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
         if (jwk.isPrivate()) {
             throw new JOSEException("it is secret, and with it a node could mint tokens");
         }
+        IssuerKey key = ofAnyUse(jwk);
+        // A provider's key set may also list keys for other purposes, which must sign nothing here (RFC 7517, 4.2 to
+        // 4.4).
+        boolean isForUs = (jwk.getKeyUse() == null || jwk.getKeyUse().equals(KeyUse.SIGNATURE))
+                && (jwk.getKeyOperations() == null || jwk.getKeyOperations().contains(KeyOperation.VERIFY))
+                && (jwk.getAlgorithm() == null
+                        || key.algorithms.contains(
+                                JWSAlgorithm.parse(jwk.getAlgorithm().getName())));
+        return isForUs ? key : new IssuerKey(key.id, Set.of(), key.signed);
+    }
+
+    private static IssuerKey ofAnyUse(JWK jwk) throws JOSEException {
         return switch (jwk) {
             case OctetKeyPair key when Curve.Ed25519.equals(key.getCurve()) -> ed25519(key);
             case ECKey key when Curve.P_256.equals(key.getCurve()) -> p256(key);

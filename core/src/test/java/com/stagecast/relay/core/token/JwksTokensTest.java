@@ -17,6 +17,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JwksTokensTest {
     private static final long NOW_MS = 1_800_000_000_000L;
@@ -88,6 +89,14 @@ class JwksTokensTest {
             """)
     void namesWhatIsWrongWithAToken(String header, String claims, String cause) {
         assertBad(signed(header, claims), cause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"use\":\"enc\"", "\"key_ops\":[\"encrypt\"]", "\"alg\":\"ECDH-ES\""})
+    void checksNoTokenWithAKeyThatIsMeantForSomethingElse(String purpose) {
+        tokens.replaceKeys(minter.jwks().replace("\"kty\"", purpose + ",\"kty\""));
+
+        assertBad(minter.mint(ANA), "no trusted key");
     }
 
     @Test

@@ -15,11 +15,12 @@ public record AnyOrigin(Routes routes) {
     }
 
     /** Answers the question that a browser asks before it sends a token. */
-    public void addPreflight(String path) {
+    public void addPreflight(String path, String postedType) {
         add(
                 "OPTIONS",
                 path,
                 _ -> Response.empty(200)
+                        .withHeader("Accept-Post", postedType)
                         .withHeader("Access-Control-Allow-Methods", "POST, PATCH, DELETE")
                         .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
                         .withHeader("Access-Control-Max-Age", "7200")

@@ -35,6 +35,8 @@ public final class Signalling {
     }
 
     private static final String SDP = "application/sdp";
+    private static final String SDP_FRAGMENT = "application/trickle-ice-sdpfrag";
+    private static final String ICE_FRAGMENT = "a=ice-ufrag:";
     private static final String SESSIONS = "/v1/sessions/";
 
     private final Openers openers;
@@ -54,16 +56,15 @@ public final class Signalling {
         routes.add("POST", "/v1/whip", request -> onOffer(request, false));
         routes.add("PUT", "/v1/rtp/{ssrc}", this::onRtp);
         routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
-        routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, _ -> patch(request)));
+        routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, resource -> patch(request, resource)));
         for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
             routes.add("GET", path, _ -> Response.empty(204).now());
-            routes.addPreflight(path);
+            routes.addPreflight(path, SDP);
         }
     }
 
     private CompletionStage<Response> onOffer(Request request, boolean listens) {
-        String type = request.header("Content-Type");
-        if (type == null || !type.toLowerCase(Locale.ROOT).startsWith(SDP)) {
+        if (!hasType(request, SDP)) {
             return Response.text(415, "send an offer as " + SDP + "\n").now();
         }
         try {
@@ -72,9 +73,17 @@ public final class Signalling {
                 return Response.text(422, "the offer must " + (listens ? "receive" : "send") + " audio\n")
                         .now();
             }
+            if (!listens && offer.repeatsAKind()) {
+                return Response.text(422, "the offer may have one audio track and one video track\n")
+                        .now();
+            }
             return listens
-                    ? open(request, true, (token, client) -> openers.play(token, offer, client))
-                    : open(request, false, (token, client) -> openers.publish(token, offer, client));
+                    ? open(request, true, offer.iceFragment(), (token, client) -> openers.play(token, offer, client))
+                    : open(
+                            request,
+                            false,
+                            offer.iceFragment(),
+                            (token, client) -> openers.publish(token, offer, client));
         } catch (SdpException e) {
             return Response.text(400, e.getMessage() + "\n").now();
         }
@@ -89,56 +98,69 @@ public final class Signalling {
             return Response.text(400, "an SSRC is a number below 2^32\n").now();
         }
         return open(
-                request, false, (token, client) -> openers.registerRtp(Integer.parseUnsignedInt(ssrc), token, client));
+                request,
+                false,
+                "",
+                (token, client) -> openers.registerRtp(Integer.parseUnsignedInt(ssrc), token, client));
     }
 
-    private CompletionStage<Response> open(Request request, boolean redirects, BiConsumer<String, Client> opener) {
+    private CompletionStage<Response> open(
+            Request request, boolean redirects, String iceFragment, BiConsumer<String, Client> opener) {
         String token = request.bearer() != null ? request.bearer() : request.query("token");
         if (token == null) {
             return Refusals.of(Reason.BAD_TOKEN, 0).now();
         }
-        Call call = new Call(token, redirects && request.query("moved") == null);
+        Call call = new Call(token, redirects && request.query("moved") == null, iceFragment);
         loop.execute(() -> opener.accept(token, call));
         return call.response;
     }
 
-    private CompletionStage<Response> withSession(Request request, Function<Session, Response> action) {
+    private CompletionStage<Response> withSession(Request request, Function<Resources.Resource, Response> action) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     Resources.Resource resource = resources.find(request.param("name"));
-                    return resource == null
-                            ? Response.text(404, "there is no such session\n")
-                            : action.apply(resource.session());
+                    return resource == null ? Response.text(404, "there is no such session\n") : action.apply(resource);
                 },
                 loop);
     }
 
-    private static Response delete(Session session) {
-        session.close();
-        return Response.empty(200);
+    private static Response delete(Resources.Resource resource) {
+        resource.session().close();
+        return Response.text(200, "ended\n"); // ffmpeg reports an empty answer as a failure
     }
 
     /** A lite agent learns the client's addresses from its checks, so trickled candidates need no action. */
-    private static Response patch(Request request) {
-        String match = request.header("If-Match");
-        return match != null && match.contains("*")
-                ? Response.text(422, "ICE cannot be restarted: post a new offer\n")
-                : Response.empty(204);
+    private static Response patch(Request request, Resources.Resource resource) {
+        if (!hasType(request, SDP_FRAGMENT)) {
+            return Response.text(415, "send candidates as " + SDP_FRAGMENT + "\n");
+        }
+        boolean restarts = new String(request.body(), UTF_8)
+                .lines()
+                .anyMatch(line ->
+                        line.startsWith(ICE_FRAGMENT) && !line.strip().equals(ICE_FRAGMENT + resource.iceFragment()));
+        return restarts ? Response.text(422, "ICE cannot be restarted: post a new offer\n") : Response.empty(204);
+    }
+
+    private static boolean hasType(Request request, String wanted) {
+        String type = request.header("Content-Type");
+        return type != null && type.toLowerCase(Locale.ROOT).startsWith(wanted);
     }
 
     private final class Call implements Client {
         final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final String iceFragment;
         private @Nullable String tokenToRedirect;
         private Resources.@Nullable Resource resource;
 
-        Call(String token, boolean mayRedirect) {
+        Call(String token, boolean mayRedirect, String iceFragment) {
+            this.iceFragment = iceFragment;
             tokenToRedirect = mayRedirect ? token : null;
         }
 
         @Override
         public void onOpened(Session session, String answer) {
             tokenToRedirect = null;
-            resource = resources.add(session);
+            resource = resources.add(session, iceFragment);
             Response created = answer.isEmpty() ? Response.empty(201) : Response.of(201, SDP, answer.getBytes(UTF_8));
             response.complete(created.withHeader("Location", signposts.ownUrl() + SESSIONS + resource.name()));
         }

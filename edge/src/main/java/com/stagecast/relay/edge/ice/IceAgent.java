@@ -19,14 +19,16 @@ public final class IceAgent {
     private static final long PROBE_INTERVAL_NS = 500 * Timing.MS;
     private static final int PROBES_FOR_A_NEW_ADDRESS = 4;
 
+    /** A session starts with this, for our first DTLS flight and one repeat. Its HTTPS request took as much. */
+    private static final int MAX_CREDIT_BYTES = 2048;
+
     private final Env env;
     private final IceCredentials credentials;
     private @Nullable Map<Address, Stun> held;
     private @Nullable Address path;
-    private @Nullable Address probed;
-    private byte[] transaction = new byte[0];
-    private int probesLeft;
-    private long probedNs;
+    private @Nullable Probe trial; // of an address that may become the path
+    private @Nullable Probe consent; // of the path
+    private int creditBytes = MAX_CREDIT_BYTES;
     private long heardNs;
 
     public IceAgent(Env env, IceCredentials credentials) {
@@ -84,48 +86,85 @@ public final class IceAgent {
 
     /** Repeats a lost check, and asks the client for a sign of life once it has been silent for this long. */
     public void tend(long askAfterNs) {
-        if (env.nowNs() - probedNs < PROBE_INTERVAL_NS) {
-            return;
+        if (trial != null && trial.triesLeft > 0) {
+            trial.sendIfDue();
         }
-        if (probed != null && probesLeft > 0) {
-            probe(probed, probesLeft);
-        } else if (path != null && silentNs() >= askAfterNs) {
-            probe(path, 1);
+        if (path != null && silentNs() >= askAfterNs) {
+            consent = consent == null ? new Probe(path) : consent;
+            consent.sendIfDue();
         }
     }
 
+    /** Notes bytes that came for this session, from whichever address. */
+    public void earn(int bytes) {
+        creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + bytes);
+    }
+
+    /** Any address but the path may be a bystander's, so together those get no more than the session has earned. */
+    public void send(Address to, byte[] datagram, int length) {
+        if (!to.equals(path)) {
+            if (length > creditBytes) {
+                env.counters().dropped("unproved_address").increment();
+                return;
+            }
+            creditBytes -= length;
+        }
+        env.send(to, datagram, length);
+    }
+
+    /** A check may be a replay, so it is no sign of life: only an answer to one of ours is (RFC 7675). */
     private void answer(Address from, Stun check) {
-        send(from, check.response(from, credentials.localPassword()));
-        if (from.equals(path)) {
-            heard();
-        } else if (check.nominates() ? !from.equals(probed) || probesLeft == 0 : path == null && probesLeft == 0) {
-            probe(from, PROBES_FOR_A_NEW_ADDRESS);
+        Writer response = check.response(from, credentials.localPassword());
+        send(from, response.array(), response.length());
+        boolean trying = trial != null && trial.triesLeft > 0;
+        boolean same = trial != null && trial.to.equals(from);
+        if (!from.equals(path) && (check.nominates() ? !same || !trying : path == null && !trying)) {
+            trial = trial != null && same ? trial : new Probe(from);
+            trial.triesLeft = PROBES_FOR_A_NEW_ADDRESS;
+            trial.send();
         }
     }
 
     private void onResponse(Address from, Stun response) {
-        if (from.equals(probed) && Arrays.equals(response.transaction(), transaction)) {
+        if (trial != null && trial.isAnsweredBy(from, response)) {
             path = from;
-            probed = null;
-            probesLeft = 0;
-            heard();
+            trial = null;
+        } else if (consent == null || !consent.isAnsweredBy(from, response)) {
+            return;
         }
+        consent = null;
+        heard();
     }
 
-    private void probe(Address to, int tries) {
-        if (!to.equals(probed)) {
-            probed = to;
-            transaction = ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-                    .putLong(credentials.id())
-                    .putInt(env.random().nextInt())
-                    .array();
-        }
-        probesLeft = tries - 1;
-        probedNs = env.nowNs();
-        send(to, Stun.request(transaction, credentials, false));
-    }
+    /** A check of ours, which keeps its transaction however often it is sent. */
+    private final class Probe {
+        final Address to;
+        int triesLeft;
+        private final byte[] transaction = ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                .putLong(credentials.id())
+                .putInt(env.random().nextInt())
+                .array();
+        private long dueNs;
 
-    private void send(Address to, Writer message) {
-        env.send(to, message.array(), message.length());
+        Probe(Address to) {
+            this.to = to;
+        }
+
+        void sendIfDue() {
+            if (env.nowNs() >= dueNs) {
+                send();
+            }
+        }
+
+        void send() {
+            triesLeft--;
+            dueNs = env.nowNs() + PROBE_INTERVAL_NS;
+            Writer request = Stun.request(transaction, credentials, false);
+            IceAgent.this.send(to, request.array(), request.length());
+        }
+
+        boolean isAnsweredBy(Address from, Stun response) {
+            return from.equals(to) && Arrays.equals(response.transaction(), transaction);
+        }
     }
 }

@@ -7,12 +7,15 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Timers;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -22,6 +25,10 @@ import java.util.function.Consumer;
  */
 public final class Ingest {
     private static final int MAX_SPEAKERS = 512;
+
+    /** As many as a broker keeps. Without it, one guest's token could take every place from the caster. */
+    private static final int MAX_SOURCES_EACH = 8;
+
     private static final int MAX_CHECKING = 64;
     private static final int RETRY_MS = 1000;
     private static final long CONNECT_NS = 4 * Timing.SECOND;
@@ -32,8 +39,8 @@ public final class Ingest {
     private final Relay relay;
     private final Ports ports;
     private final Timers timers;
+    private final List<Source> sources = new ArrayList<>();
     private int checking;
-    private int speakers;
 
     public Ingest(NodeContext context, Catalog catalog, Relay relay, Ports ports, Timers timers) {
         this.env = context.env();
@@ -50,7 +57,7 @@ public final class Ingest {
      * @param twins a number that all sources of the same packets share, or 0
      */
     public void open(String token, long twins, Client client, Consumer<Source> ready) {
-        if (checking >= MAX_CHECKING || speakers >= MAX_SPEAKERS) {
+        if (checking >= MAX_CHECKING || sources.size() >= MAX_SPEAKERS) {
             client.onEnded(Reason.OVERLOADED, RETRY_MS);
             return;
         }
@@ -79,8 +86,7 @@ public final class Ingest {
     private void connect(String token, SpeakerOptions options, Source.Owner owner, Consumer<Source> ready) {
         try {
             Source source = new Source(ports.open(0), relay, token, options, owner, ready);
-            count(1);
-            source.whenEnded(() -> count(-1));
+            track(source);
             timers.after(CONNECT_NS, () -> source.endIfUnconnected(RETRY_MS));
         } catch (IOException outOfSockets) {
             env.counters().dropped("ingest_no_socket").increment();
@@ -88,9 +94,18 @@ public final class Ingest {
         }
     }
 
-    private void count(int change) {
-        speakers += change;
-        env.counters().get("ingest_speakers").set(speakers);
+    private void track(Source source) {
+        List<Source> own = sources.stream().filter(source::isSameSpeaker).toList();
+        if (own.size() == MAX_SOURCES_EACH) {
+            own.getFirst().end(Reason.REPLACED, 0);
+        }
+        Counter gauge = env.counters().get("ingest_speakers");
+        sources.add(source);
+        gauge.set(sources.size());
+        source.whenEnded(() -> {
+            sources.remove(source);
+            gauge.set(sources.size());
+        });
     }
 
     private Optional<Claims> verify(String token, long wallMs) {

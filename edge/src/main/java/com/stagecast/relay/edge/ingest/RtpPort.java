@@ -2,7 +2,6 @@ package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
-import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -52,7 +51,7 @@ public final class RtpPort implements Machine {
     public void register(int ssrc, String token, Client client) {
         ingest.open(token, (1L << 32) | Integer.toUnsignedLong(ssrc), client, source -> {
             Input former = bySsrc.get(ssrc);
-            if (former != null && !isSameSpeaker(former.source.status(), source.status())) {
+            if (former != null && !former.source.isSameSpeaker(source)) {
                 source.end(Reason.REPLACED, 0);
                 return;
             }
@@ -96,9 +95,5 @@ public final class RtpPort implements Machine {
                     .forEach(input -> input.source.close());
         }
         return sweepAtNs;
-    }
-
-    private static boolean isSameSpeaker(Session.Status one, Session.Status other) {
-        return one.room() == other.room() && one.participant().equals(other.participant());
     }
 }

@@ -84,6 +84,10 @@ public final class Source implements Session, SpeakerEvents {
         end(reason, 0);
     }
 
+    boolean isSameSpeaker(Source other) {
+        return owner.room() == other.owner.room() && owner.participant().equals(other.owner.participant());
+    }
+
     void whenEnded(Runnable cleanup) {
         cleanups.add(cleanup);
     }

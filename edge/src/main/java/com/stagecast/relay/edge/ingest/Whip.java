@@ -9,6 +9,7 @@ import com.stagecast.relay.edge.webrtc.Connection;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.List;
 import java.util.OptionalInt;
@@ -20,8 +21,9 @@ public final class Whip implements Connection.Events {
     private final Counters counters;
     private final Connection connection;
     private final int payloadType;
+    private final ReplayWindow received = new ReplayWindow();
     private @Nullable Srtp srtp;
-    private long newestIndex = -1;
+    private boolean started;
 
     private Whip(Source source, WebRtcPort port, Description offer, Counters counters) {
         this.source = source;
@@ -53,13 +55,15 @@ public final class Whip implements Connection.Events {
             counters.dropped("ingest_not_audio").increment();
             return;
         }
-        long index = newestIndex < 0 ? header.sequence() : header.indexNear(newestIndex);
-        byte[] body = index > newestIndex ? srtp.open(packet.array(), packet.position(), packet.limit(), index) : null;
+        long index = started ? header.indexNear(received.highest()) : header.sequence();
+        byte[] body =
+                received.isNew(index) ? srtp.open(packet.array(), packet.position(), packet.limit(), index) : null;
         if (body == null) {
             counters.dropped("forged_or_replayed").increment();
             return;
         }
-        newestIndex = index;
+        started = true;
+        received.add(index);
         connection.ice().heard();
         source.send(header, header.withoutPadding(body));
     }

@@ -67,6 +67,7 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
     private List<String> transport(boolean active) {
         List<String> lines = new ArrayList<>(List.of(
                 "a=rtcp-mux",
+                "a=rtcp-mux-only",
                 "a=ice-ufrag:" + ice.localFragment(),
                 "a=ice-pwd:" + ice.localPassword(),
                 "a=fingerprint:sha-256 "

@@ -3,14 +3,19 @@ package com.stagecast.relay.edge.sdp;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** What a WebRTC peer's session description (RFC 8866) says about its Opus audio and its transport. */
 public final class Description {
     private static final int MAX_SECTIONS = 8;
+
+    /** Anybody may post an offer, so its cost is bounded. A browser's has under 200 lines, with video. */
+    private static final int MAX_LINES = 1000;
+
+    private static final Pattern OPUS = Pattern.compile("(?i)\\d{1,3} opus/48000(/[12])?");
+    private static final Pattern SHA_256 = Pattern.compile("(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}");
     private static final String ICE_TEXT = "[A-Za-z0-9+/=_-]{4,256}";
-    private static final String SHA_256 = "(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}";
 
     private final List<Section> sections;
     private final Section audio;
@@ -35,7 +40,7 @@ public final class Description {
         icePassword = transport.require("ice-pwd", ICE_TEXT);
         fingerprint = transport
                 .values("fingerprint")
-                .filter(value -> value.matches(SHA_256))
+                .filter(SHA_256.asMatchPredicate())
                 .map(value -> HexFormat.ofDelimiter(":").parseHex(value.substring("sha-256 ".length())))
                 .findFirst()
                 .orElseThrow(() -> new SdpException("the description has no sha-256 a=fingerprint"));
@@ -71,6 +76,11 @@ public final class Description {
         return !audio.attributes().contains("sendonly") && !audio.attributes().contains("inactive");
     }
 
+    /** Whether it has two tracks of one kind, of which WHIP forbids us to take only one. */
+    public boolean repeatsAKind() {
+        return sections.stream().map(Section::kind).distinct().count() < sections.size();
+    }
+
     List<Section> sections() {
         return sections;
     }
@@ -81,7 +91,7 @@ public final class Description {
 
     private static Optional<Integer> opusType(Section section) {
         return section.values("rtpmap")
-                .filter(value -> value.toLowerCase(Locale.ROOT).matches("\\d{1,3} opus/48000(/[12])?"))
+                .filter(OPUS.asMatchPredicate())
                 .map(value -> Integer.parseInt(value.substring(0, value.indexOf(' '))))
                 .filter(type -> section.kind().equals("audio") && type < 128)
                 .findFirst();
@@ -90,6 +100,9 @@ public final class Description {
     private static List<Section> split(String text) throws SdpException {
         if (!text.startsWith("v=0")) {
             throw new SdpException("a session description starts with v=0");
+        }
+        if (text.lines().count() > MAX_LINES) {
+            throw new SdpException("the description has more than " + MAX_LINES + " lines");
         }
         String[] parts = text.split("\nm=", -1);
         if (parts.length > 1 + MAX_SECTIONS) {

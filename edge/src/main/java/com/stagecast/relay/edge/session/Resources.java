@@ -16,9 +16,11 @@ public final class Resources {
     public final class Resource {
         private final String name;
         private final Session session;
+        private final String iceFragment;
         private @Nullable Client follower;
 
-        private Resource(String name, Session session) {
+        private Resource(String name, Session session, String iceFragment) {
+            this.iceFragment = iceFragment;
             this.name = name;
             this.session = session;
         }
@@ -29,6 +31,11 @@ public final class Resources {
 
         public Session session() {
             return session;
+        }
+
+        /** The client's ICE user fragment, which it changes to ask for a restart. Empty if it has none. */
+        public String iceFragment() {
+            return iceFragment;
         }
 
         public void onChanged() {
@@ -49,10 +56,10 @@ public final class Resources {
         this.env = env;
     }
 
-    public Resource add(Session session) {
+    public Resource add(Session session, String iceFragment) {
         byte[] secret = new byte[16];
         env.random().nextBytes(secret);
-        Resource resource = new Resource(HexFormat.of().formatHex(secret), session);
+        Resource resource = new Resource(HexFormat.of().formatHex(secret), session, iceFragment);
         byName.put(resource.name, resource);
         return resource;
     }

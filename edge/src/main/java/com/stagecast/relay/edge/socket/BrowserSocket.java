@@ -57,6 +57,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     void onMessage(WebSocketFrame message) {
         if (message instanceof TextWebSocketFrame text) {
             onText(text.text());
+        } else if (!introduced) {
+            counters.dropped("socket_no_token").increment();
+            channel().close();
         } else if (message.content().readableBytes() > Long.BYTES) {
             long captureNs = message.content().readLong() * 1000;
             byte[] packet = ByteBufUtil.getBytes(message.content());

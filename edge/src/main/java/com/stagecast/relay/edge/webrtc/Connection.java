@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
     private static final long SETUP_NS = 10 * Timing.SECOND;
 
-    /** Browsers check every 2.5 to 5 s by themselves. Audio to a departed listener must stop within 10 s. */
-    private static final Patience IN_USE = new Patience(3 * Timing.SECOND, 8 * Timing.SECOND);
+    /** RFC 7675 allows a check every 4 s. Audio to a departed listener must stop within 10 s. */
+    private static final Patience IN_USE = new Patience(4 * Timing.SECOND, 8 * Timing.SECOND);
 
     /** Browsers forget an unused path after 30 s, and some NATs after 20 s. */
     private static final Patience IN_RESERVE = new Patience(8 * Timing.SECOND, 20 * Timing.SECOND);
@@ -99,6 +99,7 @@ public final class Connection {
     }
 
     void onDtls(Address from, byte[] datagram) {
+        ice.earn(datagram.length);
         if (handshake == null || !handshake.session.onDatagram(datagram)) {
             env.counters().dropped("unwanted_dtls").increment();
         } else {
@@ -142,7 +143,7 @@ public final class Connection {
         @Override
         public void send(byte[] datagram) {
             if (peer != null) {
-                env.send(peer, datagram, datagram.length);
+                ice.send(peer, datagram, datagram.length);
             }
         }
 

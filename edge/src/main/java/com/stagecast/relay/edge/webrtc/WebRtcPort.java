@@ -75,7 +75,7 @@ public final class WebRtcPort implements Machine {
             int first = datagram.remaining() == 0 ? 0 : datagram.array()[datagram.position()] & 0xff;
             Connection connection = byAddress.get(from);
             if (first < 4) {
-                onStun(from, Stun.read(datagram));
+                onStun(from, Stun.read(datagram), datagram.limit());
             } else if (connection == null) {
                 env.counters().dropped("unknown_session").increment();
             } else if (first >= 20 && first < 64) {
@@ -106,11 +106,14 @@ public final class WebRtcPort implements Machine {
         connection.checkedFrom.forEach(address -> byAddress.remove(address, connection));
     }
 
-    private void onStun(Address from, Stun message) {
+    private void onStun(Address from, Stun message, int bytes) {
         Connection connection = byId.get(message.sessionId());
         if (connection == null) {
             env.counters().dropped("unknown_session").increment();
-        } else if (!connection.ice().onStun(from, message)) {
+            return;
+        }
+        connection.ice().earn(bytes);
+        if (!connection.ice().onStun(from, message)) {
             env.counters().dropped("forged_or_replayed").increment();
         } else if (message.isRequest()) {
             learn(from, connection);

@@ -12,6 +12,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
@@ -21,6 +22,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +96,8 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
                     routes.error(400, "the URL is not percent-encoded UTF-8").now());
             return;
         }
-        String method = message.method().name();
+        // The codec leaves the body off the answer to a HEAD.
+        String method = (message.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : message.method()).name();
         Routes.Match match = matches.stream()
                 .filter(each -> each.method().equals(method))
                 .findFirst()
@@ -155,7 +159,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
                 Unpooled.wrappedBuffer(response.body()));
-        message.headers().set("X-Content-Type-Options", "nosniff");
+        message.headers().set("X-Content-Type-Options", "nosniff").set("Date", Date.from(Instant.now()));
         response.headers().forEach(message.headers()::set);
         HttpUtil.setContentLength(message, response.body().length);
         return message;
@@ -165,13 +169,14 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
         WebSocketServerProtocolConfig config = WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath("/")
                 .checkStartsWith(true)
-                .maxFramePayloadLength(HttpServer.MAX_BODY_BYTES)
+                .maxFramePayloadLength(HttpServer.MAX_MESSAGE_BYTES)
                 .build();
         ChannelPipeline pipeline = context.pipeline();
         pipeline.remove(HttpServerKeepAliveHandler.class);
         pipeline.addLast(
+                new PingGuard(counters),
                 new WebSocketServerProtocolHandler(config),
-                new WebSocketFrameAggregator(HttpServer.MAX_BODY_BYTES),
+                new WebSocketFrameAggregator(HttpServer.MAX_MESSAGE_BYTES),
                 new ChannelInboundHandlerAdapter() {
                     @Override
                     public void userEventTriggered(ChannelHandlerContext last, Object event) {

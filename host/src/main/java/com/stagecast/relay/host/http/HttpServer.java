@@ -26,6 +26,7 @@ public final class HttpServer implements AutoCloseable {
     public static final int MAX_BODY_BYTES = 64 * 1024;
     public static final int MAX_HEADER_BYTES = 16 * 1024;
     public static final int MAX_LINE_BYTES = 8 * 1024;
+    public static final int MAX_MESSAGE_BYTES = 8 * 1024;
     public static final int MAX_CONNECTIONS = 10_000;
 
     private final EventLoopGroup thread;
@@ -105,7 +106,8 @@ public final class HttpServer implements AutoCloseable {
                     .addLast(
                             new HttpServerCodec(limits),
                             new HttpServerKeepAliveHandler(),
-                            new HttpObjectAggregator(MAX_BODY_BYTES),
+                            // Closes after refusing an Expect, or a client that never reads could pile refusals up.
+                            new HttpObjectAggregator(MAX_BODY_BYTES, true),
                             new Conversation(routes, counters));
         }
     }

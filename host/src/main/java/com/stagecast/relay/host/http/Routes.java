@@ -49,6 +49,13 @@ public final class Routes {
         return this;
     }
 
+    /** Every route, as its method and its pattern. */
+    public List<String> list() {
+        return routes.stream()
+                .map(route -> route.method() + " " + String.join("/", route.pattern()))
+                .toList();
+    }
+
     public Routes errors(Errors wording) {
         errors = wording;
         return this;

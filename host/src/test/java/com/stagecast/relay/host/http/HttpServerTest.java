@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -15,8 +16,13 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +30,18 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class HttpServerTest {
+    private static final String UPGRADE = """
+            GET /ws/final HTTP/1.1\r
+            Host: 127.0.0.1\r
+            Connection: Upgrade\r
+            Upgrade: websocket\r
+            Sec-WebSocket-Version: 13\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            \r
+            """;
+
     private final CompletableFuture<Response> slow = new CompletableFuture<>();
+    private final Counters counters = new Counters();
     private HttpServer server;
 
     @BeforeEach
@@ -47,8 +64,7 @@ class HttpServerTest {
                                 .withHeader("X-Name", request.query("name"))
                                 .now())
                 .webSocket("/ws/{room}", request -> new Greeter(request.param("room")));
-        server = HttpServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, new Counters());
+        server = HttpServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters);
     }
 
     @AfterEach
@@ -108,6 +124,58 @@ class HttpServerTest {
             assertThat(reply.get()).isEqualTo("hello final");
             socket.abort();
         }
+    }
+
+    @Test
+    void answersAHeadWithoutTheBody() throws IOException {
+        assertThat(raw("HEAD /rooms/a HTTP/1.1\r\nConnection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .contains("content-length: 3", "Date: ")
+                .endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void closesAConnectionThatPassesALimit() throws IOException {
+        assertThat(raw("GET /slow HTTP/1.1\r\nX: " + "x".repeat(HttpServer.MAX_HEADER_BYTES) + "\r\n\r\n"))
+                .contains(" 400 ");
+        assertThat(raw("PUT /slow HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 70000\r\n\r\n"))
+                .startsWith("HTTP/1.1 413");
+        assertThat(raw("GET /slow HTTP/1.1\r\n\r\n".repeat(17))).isEmpty();
+    }
+
+    @Test
+    void keepsNoPongsForAWebSocketThatDoesNotRead() throws IOException {
+        byte[] pings = ("\u0089\u00fd\0\0\0\0" + "x".repeat(125)).repeat(1000).getBytes(ISO_8859_1);
+        Counter dropped = counters.dropped("http_ping_while_stalled");
+        try (Socket socket =
+                new Socket(server.address().getAddress(), server.address().getPort())) {
+            socket.getOutputStream().write(UPGRADE.getBytes(ISO_8859_1));
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(ISO_8859_1)
+                    .endsWith("101");
+            for (int batch = 0; batch < 1000 && dropped.value() == 0; batch++) {
+                socket.getOutputStream().write(pings);
+            }
+        }
+        assertThat(dropped.value()).isPositive();
+    }
+
+    @Test
+    void noTargetMakesTheServerFail() throws IOException {
+        List<String> pieces = List.of(
+                "/", "rooms", "/rooms/", "%", "%2F", "%c3", "%a9", "%0", "?", "&", "=", "#", ";", ":", "+", "..", "[",
+                "\\", "\u00e9", "\0", "a");
+        Random random = new Random(1);
+        Set<String> statuses = new HashSet<>();
+        for (int round = 0; round < 500 * Integer.getInteger("fuzz.times", 1); round++) {
+            String target = random.ints(1 + random.nextInt(5), 0, pieces.size())
+                    .mapToObj(pieces::get)
+                    .collect(Collectors.joining());
+            String answer = get((random.nextBoolean() ? "/rooms/" : "") + target);
+            assertThat(answer).as(target).matches("(?s)HTTP/1\\.1 (200|400|404) .*");
+            statuses.add(answer.substring(9, 12));
+        }
+        assertThat(statuses).hasSize(3);
     }
 
     private String get(String path) throws IOException {

@@ -2,15 +2,20 @@ package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
 
 /** One speaker's session at a broker. */
 final class Connection {
     /** Allows frames of 2.5 ms, each sent again once, and the pings beside them. */
     private static final long MESSAGE_COST_NS = Timing.SECOND / 1000;
+
+    /** How long an address has to echo the status that it was sent. */
+    private static final long TRIAL_NS = Timing.SECOND;
 
     final Session session;
     final Claims claims;
@@ -21,6 +26,8 @@ final class Connection {
     long heardNs;
     boolean idle;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
+    private @Nullable Address onTrial;
+    private long trialAskedNs;
 
     Connection(Session session, Claims claims, SpeakMessage.Hello hello, byte[] pass, Microphone microphone) {
         this.session = session;
@@ -29,6 +36,23 @@ final class Connection {
         idle = hello.yields();
         this.pass = pass;
         this.microphone = microphone;
+    }
+
+    /** A status that answers a ping from a new address doubles as its challenge. */
+    void onStatusSent(Address to, long askedNs) {
+        if (!to.equals(session.peer()) && (!to.equals(onTrial) || askedNs - trialAskedNs > TRIAL_NS)) {
+            onTrial = to;
+            trialAskedNs = askedNs;
+        }
+    }
+
+    /** Only an address that has echoed a status is sent anything that it did not ask for. */
+    void onClock(Address from, long askedNs, long readingUs, long nowNs) {
+        if (from.equals(onTrial) && askedNs == trialAskedNs) {
+            session.moveTo(from);
+            onTrial = null;
+        }
+        clock.onAnswer(askedNs, readingUs, nowNs);
     }
 
     /** Charges one message or admitted frame, and says whether the speaker is within 1,000 of them a second. */

@@ -116,12 +116,11 @@ final class Speakers implements Guests {
         connection.heardNs = now;
         switch (in.choice(MESSAGES)) {
             case FRAMES -> onFrames(connection, in, now);
-            case CLOCK -> connection.clock.onAnswer(in.u64(), in.varint(), now);
+            case CLOCK -> connection.onClock(from, in.u64(), in.varint(), now);
             case PING -> {
                 SpeakMessage.Ping ping = SpeakMessage.Ping.read(in);
                 connection.idle = ping.idle();
-                connection.session.moveTo(from); // a speaker is sent no audio, and the answer is no longer than this
-                claim(connection, ping.base());
+                claim(connection, ping.base(), from);
             }
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
@@ -143,6 +142,11 @@ final class Speakers implements Guests {
     }
 
     private void connect(Session session, SpeakMessage.Hello hello, SpeakerCheck.Accepted accepted) {
+        if (bySession.containsKey(session.id())) {
+            // Session numbers travel in the clear, so a hello must not be able to take over another's.
+            env.counters().dropped("session_taken").increment();
+            return;
+        }
         Claims claims = accepted.claims();
         Room room = catalog.room(claims.room());
         if (room == null) {
@@ -162,16 +166,16 @@ final class Speakers implements Guests {
         connection.heardNs = env.nowNs();
         microphone.connections.add(connection);
         bySession.put(session.id(), connection);
-        claim(connection, hello.base());
+        claim(connection, hello.base(), session.peer());
     }
 
-    private void claim(Connection connection, long base) {
+    private void claim(Connection connection, long base, Address from) {
         boolean live =
                 connection.microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), env.nowNs(), env.wallMs());
         if (live || connection.hello.yields()) {
-            inform(connection);
+            inform(connection, from);
         } else {
-            end(connection, Reason.REPLACED);
+            end(connection, from, Reason.REPLACED);
         }
     }
 
@@ -217,10 +221,15 @@ final class Speakers implements Guests {
     }
 
     private void inform(Connection connection) {
+        inform(connection, connection.session.peer());
+    }
+
+    /** A ping is as long as any status, so the answer to one may go to an address that has proved nothing. */
+    private void inform(Connection connection, Address to) {
         Microphone microphone = connection.microphone;
         Room room = catalog.room(microphone.room);
         if (room == null || isRemoved(room.id(), connection.claims)) {
-            end(connection, room == null ? Reason.ROOM_ENDED : Reason.REMOVED);
+            end(connection, to, room == null ? Reason.ROOM_ENDED : Reason.REMOVED);
             return;
         }
         SpeakMessage.Status status = new SpeakMessage.Status(
@@ -232,7 +241,8 @@ final class Speakers implements Guests {
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),
                 connection.pass);
-        connection.session.send(env, status.write(out));
+        connection.session.sendTo(env, to, status.write(out));
+        connection.onStatusSent(to, status.askedNs());
     }
 
     private @Nullable Address brokerOf(Room room, Lane lane) {
@@ -252,14 +262,18 @@ final class Speakers implements Guests {
                 && (room == null || !room.floor().speaker().equals(microphone.speaker));
     }
 
-    private void end(Connection connection, Reason reason) {
-        refuse(connection.session, reason);
+    private void end(Connection connection, Address to, Reason reason) {
+        refuse(connection.session, to, reason);
         disconnect(connection);
     }
 
     private void refuse(Session session, Reason reason) {
+        refuse(session, session.peer(), reason);
+    }
+
+    private void refuse(Session session, Address to, Reason reason) {
         env.counters().get("speakers_refused_total").increment();
-        session.send(env, SpeakMessage.REFUSED.start(out).choice(reason));
+        session.sendTo(env, to, SpeakMessage.REFUSED.start(out).choice(reason));
     }
 
     private void disconnect(Connection connection) {

@@ -120,6 +120,8 @@ final class RemoteListeners implements Guests {
         long nowNs = env.nowNs();
         if (message == null) {
             env.counters().dropped("forged_or_replayed").increment();
+        } else if (message.remaining() < Reply.Challenge.BYTES && !from.equals(seat.session.peer())) {
+            env.counters().dropped("unproved_address").increment();
         } else if (seat.spend(nowNs)) {
             seat.onRequest(from, Request.read(message), nowNs);
         }

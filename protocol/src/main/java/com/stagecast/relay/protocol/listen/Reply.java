@@ -70,6 +70,9 @@ public sealed interface Reply {
 
     /** Sent to an address that a request came from, but that has not proved that it can answer. */
     record Challenge(long nonce) implements Reply {
+        /** A shorter request draws none, so that the answer never amplifies. */
+        public static final int BYTES = 1 + Long.BYTES;
+
         @Override
         public Writer write(Writer out) {
             return out.u8(5).u64(nonce);

@@ -58,7 +58,7 @@ final class DemoBackend implements AutoCloseable {
     }
 
     private void add(AnyOrigin routes, String path, BiFunction<Claims, Request, Response> action) {
-        routes.addPreflight(path);
+        routes.addPreflight(path, "*/*");
         routes.add("POST", path, request -> CompletableFuture.supplyAsync(() -> authorise(request, action), calls));
     }
 
