@@ -191,6 +191,18 @@ class SilencesTest {
     }
 
     @Test
+    void voidsARunWhoseNewcomersQueuedTooLongForTheirThread() {
+        Broadcast run = new Broadcast(1, "");
+        run.playAll(run.seat());
+        run.tally.keyExchangeWaitNs = SECOND * 6 / 10;
+
+        Report report = run.judge();
+
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.problems()).containsExactly("a simulated client waited 600 ms for its turn to exchange keys");
+    }
+
+    @Test
     void voidsARunWhoseLoadFellShort() {
         Broadcast run = new Broadcast(100, "");
         for (int i = 0; i < 100; i++) {

@@ -149,6 +149,51 @@ class SwarmTest {
         }
     }
 
+    @Test
+    void aWheelThatIsBehindTicksAnAlwaysDueClientOnlyOnceAsItCatchesUp() throws Exception {
+        try (Swarm swarm = open(true)) {
+            SwarmClient client = swarm.ask(swarm::open).get();
+            TimerWheel wheel = new TimerWheel(0);
+            List<SwarmClient> ticked = new ArrayList<>();
+            wheel.schedule(client, 0);
+
+            wheel.expire(50 * Timing.MS, due -> {
+                ticked.add(due);
+                wheel.schedule(due, 0);
+            });
+
+            assertThat(ticked).hasSize(1);
+            wheel.expire(51 * Timing.MS, ticked::add);
+            assertThat(ticked).hasSize(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDatagramPassesWorkThatWaitsForSpareTimeAndThatWaitIsReported(boolean sharedSocket) throws Exception {
+        try (Swarm swarm = open(sharedSocket);
+                DatagramSocket server = new DatagramSocket()) {
+            Probe probe = Probe.silent();
+            FutureTask<Void> sendAndStall = new FutureTask<>(() -> {
+                SwarmClient client = swarm.open();
+                client.start(probe);
+                server.send(new DatagramPacket(new byte[1], 1, client.address().toSocketAddress()));
+                Thread.sleep(50);
+                return null;
+            });
+            FutureTask<Long> countReceived = new FutureTask<>(
+                    () -> swarm.counters().get("udp_received_total").value());
+
+            swarm.post(() -> {
+                swarm.inSpareTime(sendAndStall);
+                swarm.inSpareTime(countReceived);
+            });
+
+            assertThat(countReceived.get()).isOne();
+            assertThat(swarm.takeWorstSpareTimeWaitNs()).isGreaterThanOrEqualTo(50 * Timing.MS);
+        }
+    }
+
     private static Swarm open(boolean sharedSocket) throws IOException {
         return sharedSocket ? Swarm.onLoopback("clients") : Swarm.onPorts("clients", LOOPBACK);
     }
