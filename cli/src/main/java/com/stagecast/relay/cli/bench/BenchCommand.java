@@ -5,5 +5,12 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Measure what the relay costs on this machine.",
-        subcommands = {FanOutCommand.class, IdleBench.class, JoinsCommand.class, DirectoryBench.class, ApiBench.class})
+        subcommands = {
+            FanOutCommand.class,
+            IdleBench.class,
+            JoinsCommand.class,
+            SdkCommand.class,
+            DirectoryBench.class,
+            ApiBench.class
+        })
 public final class BenchCommand {}
