@@ -1,22 +1,17 @@
-import { type Frame, MAX_AGE_MS } from "./gate.js";
+import type { Frame } from "./gate.js";
+import { Playhead } from "./playhead.js";
 import { RelayError } from "./relay-error.js";
 
 const SAMPLE_RATE = 48_000;
 const CHANNELS = 2;
 
-/** What a late frame can be late by and still join its predecessor. */
-const CUSHION_S = 0.06;
-
-/** Beyond this much queued audio, frames are skipped to get back to live. */
-const MAX_QUEUED_S = 0.2;
-
 /** Decodes and plays the frames of a WebSocket, which has no jitter buffer of its own. */
 export class SocketPlayer {
   readonly #context: AudioContext;
   readonly #output: MediaStreamAudioDestinationNode;
+  readonly #playhead = new Playhead();
   #decoder: AudioDecoder;
   #decoding: (() => number)[] = [];
-  #endS = 0;
   #latencyMs: number | undefined;
 
   constructor() {
@@ -65,10 +60,9 @@ export class SocketPlayer {
 
   #schedule(audio: AudioData, ageMs: number): void {
     const nowS = this.#context.currentTime;
-    const cushionS = Math.min(CUSHION_S, (MAX_AGE_MS - ageMs) / 2000);
-    const startS = this.#endS > nowS ? this.#endS : Math.round((nowS + cushionS) * SAMPLE_RATE) / SAMPLE_RATE;
-    const latencyMs = ageMs + 1000 * (startS - nowS);
-    if (!(latencyMs < MAX_AGE_MS) || startS - nowS > MAX_QUEUED_S || this.#context.state !== "running") return;
+    const running = this.#context.state === "running";
+    const startS = running ? this.#playhead.place(nowS, ageMs, audio.numberOfFrames / audio.sampleRate) : undefined;
+    if (startS === undefined) return;
 
     const buffer = this.#context.createBuffer(audio.numberOfChannels, audio.numberOfFrames, audio.sampleRate);
     for (let planeIndex = 0; planeIndex < audio.numberOfChannels; planeIndex++) {
@@ -76,8 +70,7 @@ export class SocketPlayer {
     }
     const source = new AudioBufferSourceNode(this.#context, { buffer });
     source.connect(this.#output);
-    source.start(startS);
-    this.#endS = startS + buffer.duration;
-    this.#latencyMs = latencyMs;
+    source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
+    this.#latencyMs = ageMs + 1000 * (startS - nowS);
   }
 }

@@ -1,0 +1,41 @@
+import { MAX_AGE_MS } from "./gate.js";
+
+/** What a late frame can be late by and still join its predecessor. */
+const CUSHION_S = 0.06;
+
+/** Beyond this much queued audio, frames are skipped at once. */
+const MAX_QUEUED_S = 0.2;
+
+/** A queue that has not run down in this long is no protection from jitter, only delay. */
+const WINDOW_S = 2;
+
+/** Decides when each frame is played, on the audio device's clock. */
+export class Playhead {
+  #endS = 0;
+  #windowEndS = 0;
+  #leastQueuedS = 0;
+  #surplusS = 0;
+
+  /** When to start a frame of this age and length, or undefined to skip it. */
+  place(nowS: number, ageMs: number, durationS: number): number | undefined {
+    const queuedS = Math.max(0, this.#endS - nowS);
+    this.#watch(nowS, queuedS);
+    if (this.#surplusS >= durationS && queuedS > CUSHION_S) {
+      this.#surplusS -= durationS;
+      return undefined;
+    }
+    const waitS = queuedS > 0 ? queuedS : Math.min(CUSHION_S, (MAX_AGE_MS - ageMs) / 2000);
+    if (!(ageMs + 1000 * waitS < MAX_AGE_MS) || waitS > MAX_QUEUED_S) return undefined;
+    this.#endS = nowS + waitS + durationS;
+    return nowS + waitS;
+  }
+
+  #watch(nowS: number, queuedS: number): void {
+    this.#leastQueuedS = Math.min(this.#leastQueuedS, queuedS);
+    if (nowS >= this.#windowEndS) {
+      this.#surplusS = this.#leastQueuedS - CUSHION_S;
+      this.#leastQueuedS = Infinity;
+      this.#windowEndS = nowS + WINDOW_S;
+    }
+  }
+}
