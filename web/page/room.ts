@@ -52,14 +52,15 @@ function render(): void {
   element("state").dataset.state = state;
   show("path", status ? `${client?.transport === "webrtc" ? "WebRTC" : "WebSocket"} to ${status.server}` : "–");
   show("standby", listener?.status ? (listener.status.standby ? "Ready" : "None") : "–");
-  nameInput.disabled = client !== undefined;
+  element("latency-row").hidden = element("standby-row").hidden = mic !== undefined && !listener;
+  nameInput.readOnly = client !== undefined;
   if (listener) listener.audio.muted = onAir; // or speakers would hear their own echo
 }
 
 function describeFloor(status: Status | undefined, onAir: boolean): string {
   if (onAir) return "You are on air";
   if (mic) return "Waiting for the floor…";
-  if (!status) return listener ? "…" : "Press Listen to tune in";
+  if (!status) return listener ? "…" : "Press Listen";
   return status.speaker || "Nobody";
 }
 
@@ -144,6 +145,9 @@ function onPress(id: string, action: () => void | Promise<void>): void {
 
 onPress("listen", () => (listener ? stopListening() : listen()));
 onPress("speak", () => (mic ? stopSpeaking() : speak()));
+nameInput.onkeydown = ({ key, isComposing }) => {
+  if (key === "Enter" && !isComposing && !listener) element("listen").click();
+};
 addEventListener("pagehide", stopSpeaking);
 addEventListener("hashchange", () => location.reload());
 
@@ -159,10 +163,10 @@ setInterval(async () => {
 
 element("name-field").hidden = !backstage.exists;
 element("speak").hidden = claims?.role !== "speaker";
-element<HTMLButtonElement>("listen").disabled = !claims;
 if (claims) {
   show("room", claims.room);
   document.title = `${claims.room} · Stagecast`;
 } else {
+  for (const id of ["stage", "name-field", "buttons", "details"]) element(id).hidden = true;
   show("problem", "This link has no token. Use the one that ./stagecast up prints, or add #token=… to it.");
 }

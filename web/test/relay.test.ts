@@ -188,8 +188,7 @@ test("the room page works by keyboard on a phone, and shows names as text", asyn
   await fan.keyboard.press("Enter");
   await fan.getByText("Nobody").waitFor();
   await caster.getByLabel("Your name").fill(name);
-  await caster.keyboard.press("Shift+Tab");
-  await caster.keyboard.press("Space");
+  for (const key of ["Tab", "Tab", "Space"]) await caster.keyboard.press(key);
 
   await caster.getByText("You are on air").waitFor();
   await fan.getByText(name).waitFor();
