@@ -62,6 +62,12 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(names = "--memory", description = "Measure the server's live heap for each listener instead. Needs a JDK.")
     private boolean memory;
 
+    @Option(
+            names = "--peer",
+            paramLabel = "mumble|PROGRAM",
+            description = "Measure Mumble 1.3, or a build of tools/fanout/loop.c, in the voice server's place.")
+    private String peer = "";
+
     @Option(names = "--shared-sockets", description = "Give each listener only an address, not a socket, of its own.")
     private boolean sharedSockets;
 
@@ -83,6 +89,9 @@ final class FanOutCommand implements Callable<Integer> {
         require(
                 sharedSockets || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
                 "over " + MAX_SOCKETS + " listeners in all need --shared-sockets");
+        require(
+                peer.isEmpty() || !(standbys || sharedSockets || memory || sending.isXdp() || rooms > 1 || wave > 0),
+                "a peer has one room of listeners with a socket each, over UDP");
         Cpus allowed = Cpus.allowed();
         Cpus server = serverCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(serverCpus);
         Cpus load = loadCpus.isEmpty() ? allowed.without(server) : Cpus.parse(loadCpus);
@@ -103,6 +112,7 @@ final class FanOutCommand implements Callable<Integer> {
                 !sharedSockets,
                 sendOnly,
                 memory,
+                peer,
                 serverOptions,
                 List.of()));
     }

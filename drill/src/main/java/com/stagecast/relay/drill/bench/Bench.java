@@ -36,15 +36,19 @@ public final class Bench {
     }
 
     private static void runHere(Trial trial) throws IOException {
-        try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback();
-                Testbed testbed = new Testbed(trial, network)) {
+        try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback()) {
+            System.out.print(trial.peer().isEmpty() ? runOurs(trial, network) : new PeerBench(trial, network).play());
+        }
+    }
+
+    private static String runOurs(Trial trial, Network network) throws IOException {
+        try (Testbed testbed = new Testbed(trial, network)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(testbed)));
             System.err.println("Starting the cluster...");
             testbed.start();
-            System.out.print(
-                    trial.joinRates().isEmpty()
-                            ? new FanOutBench(trial, testbed).play()
-                            : new JoinBench(trial, testbed).play());
+            return trial.joinRates().isEmpty()
+                    ? new FanOutBench(trial, testbed).play()
+                    : new JoinBench(trial, testbed).play();
         }
     }
 

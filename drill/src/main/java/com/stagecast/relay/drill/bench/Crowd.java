@@ -1,11 +1,8 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.sdk.listen.ListenerMachine;
-import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +14,8 @@ final class Crowd implements AutoCloseable {
     /** Joins are paced by the server, since a stampede is not what is being measured. */
     private static final int MAX_JOINING = 100;
 
+    static final double HELD_SHARE = 0.999;
+    private static final double HELD_P99_MS = 100;
     private static final long STALLED_AFTER_NS = 15 * Timing.SECOND;
 
     /**
@@ -27,26 +26,34 @@ final class Crowd implements AutoCloseable {
      * @param fewest by any one listener
      * @param lagNs the longest that a thread of listeners fell behind, which is no fault of the server's
      */
-    record Heard(Histogram latencyUs, long played, long fewest, long wrong, long lagNs) {}
+    record Heard(Histogram latencyUs, long played, long fewest, long wrong, long lagNs) {
+        double p99Ms() {
+            return latencyUs.getValueAtPercentile(99) / 1e3;
+        }
+
+        boolean holds(double delivered) {
+            return delivered >= HELD_SHARE && p99Ms() < HELD_P99_MS && wrong == 0;
+        }
+    }
+
+    /** Starts one listener on a swarm, from another thread. */
+    interface Entrance extends AutoCloseable {
+        void listen(int number, int room, Swarm swarm, Ear ear);
+
+        @Override
+        default void close() {}
+    }
 
     private record Section(Swarm swarm, Tally tally, List<Ear> ears) {}
 
     private final List<Section> sections = new ArrayList<>();
-    private final Testbed testbed;
-    private final String name;
-
-    /** One for each server, since a browser calls the server that it is told to. Empty for the SDK's listeners. */
-    private final List<Browsers> browsers;
-
+    private final Entrance entrance;
     private int started;
 
-    Crowd(Testbed testbed, String name, int threads, boolean socketEach) throws IOException {
-        this.testbed = testbed;
-        this.name = name;
-        browsers = testbed.client() == Trial.Client.SDK || threads == 0 ? List.of() : testbed.browsers();
+    Crowd(Network network, int threads, boolean socketEach, Entrance entrance) throws IOException {
+        this.entrance = entrance;
         for (int i = 0; i < threads; i++) {
-            sections.add(
-                    new Section(testbed.network().swarm("listeners-" + i, socketEach), new Tally(), new ArrayList<>()));
+            sections.add(new Section(network.swarm("listeners-" + i, socketEach), new Tally(), new ArrayList<>()));
         }
     }
 
@@ -99,25 +106,14 @@ final class Crowd implements AutoCloseable {
     @Override
     public void close() {
         sections.forEach(section -> section.swarm().close());
-        browsers.forEach(Browsers::close);
+        entrance.close();
     }
 
     private void start(int number, int room) {
         Section section = sections.get(number % sections.size());
         Ear ear = new Ear(section.tally(), room);
-        String token = testbed.token(name + "-" + number, room, Claims.Access.LISTENER);
-        section.swarm().post(() -> {
-            section.ears().add(ear);
-            ear.onCalling(browsers.isEmpty() || number % browsers.size() == 0);
-            if (browsers.isEmpty()) {
-                SwarmClient client = section.swarm().open();
-                client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));
-            } else if (testbed.client() == Trial.Client.WHEP) {
-                browsers.get(number % browsers.size()).listenByWhep(token, section.swarm(), ear);
-            } else {
-                browsers.get(number % browsers.size()).listenByWebSocket(token, section.swarm(), ear);
-            }
-        });
+        section.swarm().post(() -> section.ears().add(ear));
+        entrance.listen(number, room, section.swarm(), ear);
     }
 
     private static Heard heard(Section section) {

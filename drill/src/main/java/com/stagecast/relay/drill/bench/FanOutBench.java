@@ -11,9 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Measures one real voice server behind real brokers and bridges, with every listener checked. */
 final class FanOutBench {
-    private static final double HELD_SHARE = 0.999;
-    private static final double HELD_P99_MS = 100;
-    private static final int SEATED_PER_SECOND = 500;
+    static final int SEATED_PER_SECOND = 500;
 
     /** The server goes on sending to listeners who have vanished for at least this long, and a second more. */
     private static final long SEND_ONLY_NS = Request.LEASE_MS * Timing.MS * 2 / 5;
@@ -27,11 +25,9 @@ final class FanOutBench {
     }
 
     String play() throws IOException {
-        int threads = Math.clamp(
-                trial.allListeners() / 1000, 1, Math.max(1, trial.loadCpus().count() - 1));
         try (Swarm casters = testbed.network().swarm("casters", trial.socketEach());
-                Crowd crowd = new Crowd(testbed, "seated", threads, trial.socketEach());
-                Crowd wave = new Crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
+                Crowd crowd = RelayEntrance.crowd(testbed, "seated", trial.listenerThreads(), trial.socketEach());
+                Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
             for (int room = 0; room < trial.rooms(); room++) {
                 cast(casters, room);
             }
@@ -108,7 +104,6 @@ final class FanOutBench {
         long deliveries = heard.latencyUs().getTotalCount();
         double delivered = heard.played() / (frames * trial.allListeners());
         double served = deliveries / frames;
-        double p99Ms = heard.latencyUs().getValueAtPercentile(99) / 1e3;
         double coresBusyNs = (double) trial.serverCpus().count() * spent.timeNs() - spent.serverIdleNs();
         return String.format(
                         Locale.ROOT,
@@ -143,11 +138,8 @@ final class FanOutBench {
                 + String.format(
                         Locale.ROOT,
                         "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
-                        delivered >= HELD_SHARE
-                                && served >= HELD_SHARE * trial.listeners()
-                                && p99Ms < HELD_P99_MS
-                                && heard.wrong() == 0,
-                        p99Ms,
+                        heard.holds(delivered) && served >= Crowd.HELD_SHARE * trial.listeners(),
+                        heard.p99Ms(),
                         framesPerDatagram(deliveries, before, after),
                         spent.serverNs() / 1e3 / deliveries);
     }

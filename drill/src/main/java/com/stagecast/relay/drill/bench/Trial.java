@@ -14,6 +14,7 @@ import java.util.List;
  * @param socketEach whether each listener has a socket, rather than only an address, of its own
  * @param sendOnly whether to measure once more, with the far end of the veth pair dropping everything
  * @param memory whether to measure what a listener adds to the server's heap, in place of the fan-out
+ * @param peer what to measure in place of a voice server, or empty
  * @param serverOptions for the measured server's JVM
  * @param joinRates the joins a second to offer in turn, or empty to measure the fan-out
  */
@@ -33,6 +34,7 @@ public record Trial(
         boolean socketEach,
         boolean sendOnly,
         boolean memory,
+        String peer,
         List<String> serverOptions,
         List<Integer> joinRates) {
 
@@ -53,6 +55,7 @@ public record Trial(
                 false,
                 false,
                 false,
+                "",
                 List.of(),
                 rates);
     }
@@ -66,6 +69,10 @@ public record Trial(
 
     int allListeners() {
         return standbys ? 2 * listeners : listeners;
+    }
+
+    int listenerThreads() {
+        return Math.clamp(allListeners() / 750, 1, Math.max(1, loadCpus.count() - 1));
     }
 
     VoiceTuning tuning() {
