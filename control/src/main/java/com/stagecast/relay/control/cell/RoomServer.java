@@ -47,6 +47,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Map<String, Vitals> vitalsByServer = new HashMap<>();
     private final Map<String, List<At>> notices = new LinkedHashMap<>();
     private long roundAtNs;
+    private long forgetAtNs;
     private boolean leads;
 
     public RoomServer(NodeContext context, ReplicatedLog.Opener opener) {
@@ -91,6 +92,10 @@ public final class RoomServer implements Machine, CellRecords {
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());
             env.counters().get("directory_servers").set(directory.tenures().size());
+        }
+        if (now >= forgetAtNs) {
+            forgetAtNs = now + Directory.SWEEP_NS;
+            uplink.presence().forget(catalog()::hasEnded);
         }
         if (log.isLeader() != leads) {
             leads = !leads;

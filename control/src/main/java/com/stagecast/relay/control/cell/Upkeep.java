@@ -67,10 +67,9 @@ final class Upkeep {
         }
     }
 
-    /** A room above our catalog's version is not ended, only newer than our copy. */
     private void endRooms() {
         List<Long> ended = directory.rooms().stream()
-                .filter(room -> room <= catalog.version() && catalog.room(room) == null)
+                .filter(catalog::hasEnded)
                 .limit(MAX_IDS_PER_COMMAND)
                 .toList();
         if (!ended.isEmpty()) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.control.uplink;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The last comings and goings in a cell. Every member of the directory records the same events under the same
@@ -13,6 +14,8 @@ public final class PresenceLog {
 
     /** Bounds the time that one question takes from the room server. */
     private static final int MAX_SCANNED = 1 << 16;
+
+    private static final Event FORGOTTEN = new Event(0, "", 0, false); // No room has this id.
 
     private final List<Event> ring = new ArrayList<>();
     private long start = 1; // the number that the ring's first place was filled with
@@ -36,6 +39,11 @@ public final class PresenceLog {
             ring.set(placeOf(sequence), event);
         }
         next = sequence + 1;
+    }
+
+    /** Lets go of the events of rooms that have ended, which nobody can ask for any more. */
+    public void forget(LongPredicate hasEnded) {
+        ring.replaceAll(event -> hasEnded.test(event.room()) ? FORGOTTEN : event);
     }
 
     Page read(long room, long from) {

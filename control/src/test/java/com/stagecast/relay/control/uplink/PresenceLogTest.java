@@ -2,6 +2,7 @@ package com.stagecast.relay.control.uplink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PresenceLogTest {
@@ -30,6 +31,18 @@ class PresenceLogTest {
         assertThat(log.read(1, 11).missed()).isTrue();
         assertThat(log.read(1, 11).events()).hasSize(5);
         assertThat(log.read(1, 50).missed()).isFalse();
+    }
+
+    @Test
+    void forgetsAnEndedRoomAndKeepsTheOthersInTheirPlaces() {
+        record(1, 10);
+        log.record(11, new PresenceLog.Event(2, "fan", 11, true));
+
+        log.forget(room -> room == 1);
+
+        assertThat(log.read(1, 1).events()).isEmpty();
+        assertThat(log.read(2, 11))
+                .isEqualTo(new PresenceLog.Page(List.of(new PresenceLog.Event(2, "fan", 11, true)), 12, false));
     }
 
     private void record(long first, long last) {

@@ -104,6 +104,11 @@ public final class Catalog {
         return rooms.get(name);
     }
 
+    /** A room above this copy's version has not ended: it is only newer. */
+    public boolean hasEnded(long room) {
+        return room <= version() && room(room) == null;
+    }
+
     public @Nullable Room room(long id) {
         return roomsById.get(id);
     }

@@ -61,9 +61,11 @@ final class JoinBench {
     private String measure(int rate) throws IOException {
         offer(rate, trial.warmUpS());
         sections.forEach(Visitors::take);
+        double receivedBefore = received();
         Reading start = Reading.take(testbed, trial.serverCpus());
         offer(rate, trial.seconds());
         Reading spent = Reading.take(testbed, trial.serverCpus()).since(start);
+        double received = received() - receivedBefore;
         Histogram waitsUs = new Histogram(2);
         long lagNs = 0;
         for (Visitors section : sections) {
@@ -74,14 +76,20 @@ final class JoinBench {
         return String.format(
                 Locale.ROOT,
                 "offered_per_s=%d joins_per_s=%.0f first_audio_p50_ms=%.0f first_audio_p99_ms=%.0f server_cores=%.2f"
-                        + " cpu_us_per_join=%.0f listener_lag_ms=%d%n",
+                        + " cpu_us_per_join=%.0f server_heap_mib=%.1f datagrams_per_offer=%.1f listener_lag_ms=%d%n",
                 rate,
                 waitsUs.getTotalCount() * 1e9 / spent.timeNs(),
                 waitsUs.getValueAtPercentile(50) / 1e3,
                 waitsUs.getValueAtPercentile(99) / 1e3,
                 (double) spent.serverNs() / spent.timeNs(),
                 spent.serverNs() / 1e3 / waitsUs.getTotalCount(),
+                testbed.liveHeapBytes(Testbed.SERVER) / (double) (1 << 20),
+                received * 1e9 / spent.timeNs() / rate,
                 lagNs / Timing.MS);
+    }
+
+    private double received() {
+        return testbed.scrape(Testbed.SERVER).sum("udp_received_total");
     }
 
     private void offer(int rate, int seconds) {

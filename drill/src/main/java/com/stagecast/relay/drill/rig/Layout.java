@@ -42,7 +42,7 @@ public final class Layout {
         for (int rank = 0; rank < REGISTRY_MEMBERS; rank++) {
             add(Role.REGISTRY, "", rank, region(rank), false);
         }
-        int working = scale.cells() < 4 ? 2 : 4;
+        int working = Lane.values().length * scale.brokersPerLane();
         for (int rank = 0; rank < working + 2; rank++) {
             add(Role.BROKER, "", rank, region(rank), rank >= working);
         }
@@ -88,7 +88,7 @@ public final class Layout {
         for (int rank = 0; rank < DIRECTORY_MEMBERS; rank++) {
             add(Role.DIRECTORY, cell, rank, region, false);
         }
-        for (int rank = 0; rank < Lane.values().length; rank++) {
+        for (int rank = 0; rank < Lane.values().length * scale.bridgesPerLane(); rank++) {
             add(Role.BRIDGE, cell, rank, region, false);
         }
         for (int rank = 0; rank < scale.voiceServersPerCell(); rank++) {

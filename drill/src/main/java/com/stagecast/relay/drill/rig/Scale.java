@@ -15,10 +15,29 @@ public record Scale(
         int seatsPerServer,
         List<String> regions,
         long regionRttMinNs,
-        long regionRttMaxNs) {
+        long regionRttMaxNs,
+        int rooms) {
+    /** A pool gets one more broker or bridge for this many rooms. */
+    private static final int ROOMS_PER_RELAY = 2000;
+
     /** In one region. */
     public static Scale of(int cells, int voiceServersPerCell, int seatsPerServer) {
-        return new Scale(cells, voiceServersPerCell, seatsPerServer, List.of("home"), 0, 0);
+        return new Scale(cells, voiceServersPerCell, seatsPerServer, List.of("home"), 0, 0, 0);
+    }
+
+    /** With pools of brokers and bridges that can carry this many rooms. */
+    public Scale forRooms(int count) {
+        return new Scale(cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, count);
+    }
+
+    /** Not counting the spare. */
+    int brokersPerLane() {
+        return Math.max(cells < 4 ? 1 : 2, rooms / ROOMS_PER_RELAY);
+    }
+
+    /** In each cell. Most rooms are small, and stay in one. */
+    int bridgesPerLane() {
+        return Math.max(1, rooms / cells / ROOMS_PER_RELAY);
     }
 
     /** Half the round trip between two regions, which is the same for a pair in every run. */

@@ -21,7 +21,8 @@ record Extent(long runNs, Scale scale) {
                         in.whole("seats_per_server", 1, 1, 1_000_000),
                         regions(in),
                         Math.round(regionRttMs.min() * 1e6),
-                        Math.round(regionRttMs.max() * 1e6)));
+                        Math.round(regionRttMs.max() * 1e6),
+                        0));
     }
 
     private static List<String> regions(Table in) {

@@ -104,7 +104,8 @@ public record Scenario(
                 seed,
                 in.text("about", ""),
                 extent.runNs(),
-                extent.scale(),
+                extent.scale()
+                        .forRooms(rooms.stream().mapToInt(RoomGroup::count).sum()),
                 rooms,
                 named(in, "speaker_link", in.text("speaker_link", Link.PERFECT.name()), "link", links),
                 listenerLinks(in, links),
