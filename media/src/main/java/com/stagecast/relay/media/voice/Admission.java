@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
@@ -55,6 +56,7 @@ final class Admission {
     private final Rules rules;
     private final Seats seats;
     private final FanOut fanOut;
+    private final Allowance turns = new Allowance(RUSH_TURN_NS, LATEST_TURN_NS);
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
     private long lastTurnNs;
@@ -100,6 +102,9 @@ final class Admission {
         long nowNs = env.nowNs();
         if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
+        }
+        if (!turns.trySpend(nowNs)) {
+            return LATEST_TURN_NS; // More come than turns pass, and each early return would cost a join's time.
         }
         boolean lasting = nowNs - roomNs > FULL_FOR_NS;
         long turnNs = lastTurnNs + (lasting ? FULL_TURN_NS : RUSH_TURN_NS);
