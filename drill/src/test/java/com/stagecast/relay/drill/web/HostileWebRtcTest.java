@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Address;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HostileWebRtcTest {
@@ -51,11 +52,18 @@ class HostileWebRtcTest {
         Show show = new Show(3);
         Mutator mutator = new Mutator(1);
         byte[] check = show.player.check().toBytes();
-        byte[] alert = HexFormat.of().parseHex("15fefd000100000000000900020228");
+        // An alert, one with a reserved version, and a piece of a handshake in the clear.
+        List<byte[]> records = Stream.of(
+                        "15fefd000100000000000900020228",
+                        "15fefe000100000000000900020228",
+                        "16fefd0000000000000020000e100000020002000000000002abcd")
+                .map(HexFormat.of()::parseHex)
+                .toList();
 
         for (int round = 0; round < Mutator.rounds(3000); round++) {
             Address from = mutator.any(List.of(show.phone.address(), show.cluster.freshAddress()));
-            byte[] datagram = mutator.any(List.of(check, mutator.damage(check), mutator.damage(alert)));
+            byte[] record = mutator.any(records);
+            byte[] datagram = mutator.any(List.of(check, mutator.damage(check), record, mutator.damage(record)));
             show.cluster.world().send(from, Show.portOf(show.owner), datagram);
             show.run(5);
         }

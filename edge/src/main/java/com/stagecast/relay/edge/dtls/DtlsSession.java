@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.dtls;
 
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
@@ -19,6 +21,10 @@ public final class DtlsSession {
     private static final int SEND_BYTES = 1200;
     private static final int RECEIVE_BYTES = 2048;
     private static final int QUEUED_DATAGRAMS = 16;
+    private static final int DTLS_1_2 = 0xfefd;
+
+    /** What the record of a first hello may say. */
+    private static final int DTLS_1_0 = 0xfeff;
 
     private final Executor machine;
     private final Events events;
@@ -49,9 +55,9 @@ public final class DtlsSession {
         }
     }
 
-    /** Returns false if the datagram was dropped because the handshake is too far behind. */
+    /** Returns false if the datagram was dropped, because it is not DTLS or the handshake is too far behind. */
     public boolean onDatagram(byte[] datagram) {
-        boolean queued = inbox.offer(datagram);
+        boolean queued = holdsOnlyRecords(datagram) && inbox.offer(datagram);
         DTLSTransport transport = established;
         if (transport != null) {
             readRecords(transport);
@@ -72,6 +78,25 @@ public final class DtlsSession {
             }
         }
         closed = true;
+    }
+
+    /** The library ends the session for a reserved version number, which anybody can write into a record's header. */
+    private static boolean holdsOnlyRecords(byte[] datagram) {
+        Reader in = new Reader(datagram);
+        try {
+            while (in.remaining() > 0) {
+                in.u8();
+                int version = in.u16();
+                if (version != DTLS_1_2 && version != DTLS_1_0) {
+                    return false;
+                }
+                in.u64(); // the epoch and the sequence
+                in.skip(in.u16());
+            }
+            return true;
+        } catch (MalformedException e) {
+            return false;
+        }
     }
 
     private void negotiate(Negotiation negotiation, boolean asClient) {
