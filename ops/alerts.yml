@@ -58,7 +58,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A fence has been waiting for cells or brokers to acknowledge it"}
       - alert: JoinsRefused
-        expr: sum by (cell) (rate(stagecast_dropped_total{role="voice",reason="busy"}[1m])) > 1
+        expr: |
+          sum by (cell) (rate(stagecast_dropped_total{role="voice",reason="busy"}[1m])) > 1
+          or sum by (cell) (rate(stagecast_locates_found_full_total[1m])) > 1
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.cell }} is turning listeners away"}

@@ -59,6 +59,7 @@ test("the console says why a listener cannot hear, shows names as text, and drai
   assert.match(await diagnosis(page, room, "fan", /^[^✗]*$/), /Seated on cell-2-/);
   const cell = page.locator("#cells tr", { hasText: "cell-2" });
   await cell.getByText(/^1 of/).waitFor();
+  await cell.getByText("hearing").waitFor();
 
   await page.getByRole("button", { name: "Drain cell-2", exact: true }).click();
   await page.getByLabel("Within").fill("1");

@@ -46,6 +46,7 @@ public final class Door {
     private final Allowance allowance = new Allowance(COST_NS, BURST_NS);
     private final Counter answered;
     private final Counter unanswered;
+    private final Counter foundFull;
     private @Nullable CellMap map;
 
     public Door(NodeContext context, Mesh mesh, Peers peers) {
@@ -56,6 +57,7 @@ public final class Door {
         random = new SplittableRandom(env.random().nextLong());
         answered = env.counters().get("locates_total");
         unanswered = env.counters().dropped("door_busy");
+        foundFull = env.counters().get("locates_found_full_total");
         mesh.feed().watch(change -> map = change.touchesNodes() ? null : map);
     }
 
@@ -106,6 +108,7 @@ public final class Door {
                 .map(node -> node.addressOf(Role.VOICE))
                 .toList();
         Reason refusal = !servers.isEmpty() ? null : placement.size() > 0 ? Reason.OVERLOADED : Reason.UNAVAILABLE;
+        foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
         return new Route.Seats(cell, refusal, servers, referrals);
     }
 

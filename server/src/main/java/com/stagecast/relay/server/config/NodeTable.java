@@ -134,7 +134,7 @@ final class NodeTable {
     private static String name(Table in, String key) {
         String name = in.text(key);
         if (!NAME.matcher(name).matches()) {
-            throw in.bad(key + " must be 1 to 63 ASCII letters, digits, '.', '_' or '-', not \"" + name + "\"");
+            throw in.bad(key + " must be 1 to 40 ASCII letters, digits, '.', '_' or '-', not \"" + name + "\"");
         }
         return name;
     }

@@ -1,7 +1,9 @@
 package com.stagecast.relay.server.keys;
 
 import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
@@ -77,10 +79,25 @@ public record Secrets(Path folder) {
                 new Authority.Pem(authorityCertificate(), Files.readString(folder.resolve("authority.key"))));
         for (NodeConfig node : nodes) {
             NodeKeys keys = keysOf.apply(node.name());
+            if (!Files.exists(keys.identityFile())) {
+                requireNamesThatTheApiTakes(node.node());
+            }
             keys.write(history.keysOf(node.node()));
             if (renewTls || !Files.exists(keys.certificateFile())) {
                 keys.write(authority.issue(node.name(), node.advertisedIp(), node.hostNames()));
             }
+        }
+    }
+
+    /** The cluster file takes longer ones, so that nodes which already have them still start. */
+    private static void requireNamesThatTheApiTakes(Node node) {
+        try {
+            Names.node(node.name());
+            if (!node.cell().isEmpty()) {
+                Names.cell(node.cell());
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("node " + node.name() + ": " + e.getMessage(), e);
         }
     }
 

@@ -10,6 +10,8 @@ import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.keys.KeyHistory.Step;
 import java.io.IOException;
@@ -30,6 +32,16 @@ class KeyHistoryTest {
     private final Random random = new Random(1);
     private final SigningKey first = SigningKey.generate(random);
     private final KeyHistory fresh = KeyHistory.of(first, List.of());
+
+    @Test
+    void issuesNoKeysToANewNodeThatTheApiCouldNotName(@TempDir Path folder) {
+        ClusterFile file = ClusterFile.of(Layout.compact(1, 2, 1, 7400));
+        String toml = file.toToml().replace("core-1", "c".repeat(41));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterDir.create(folder, ClusterFile.parse(toml)))
+                .withMessageContaining("1 to 40");
+    }
 
     @Test
     void refusesAStepOutOfItsTurn() {
