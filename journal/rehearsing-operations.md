@@ -1,0 +1,48 @@
+# What rehearsing the operator's work found
+
+The deploy, the alerts and the systemd units had been written and reasoned about, but not run. All figures here are from
+four cores of a 32-core virtual machine that other work held at a load average of 30 to 50.
+
+## A deploy between two builds
+
+`tools/deploy` runs 22 processes and both builds' SDKs.
+
+| Run | Result |
+|---|---|
+| First | No frame lost of 2.0 million for either SDK, but one drill was void (clients lagged 211 ms) and the other failed: four joins were refused in the first second, before any deploy. Nine Raft members took about half of the four cores, at the audio's priority. The load also ended after 240 s, before the deploy did |
+| Second, with the replicas and the commands under `nice` | Both passed, with none lost of 3.35 million each. The load ended after 400 s, during the last cell, so the tool still failed it |
+
+The limits stayed as they were; the load now lasts 480 s. [The runbook](../docs/deploying.md) has the current result.
+
+Adding the canary's state showed how thin the room for change is. Readers ignore bytes after a message's last field, but
+not inside a list, so the states follow the list of servers as a second list. And our JSON reader refused a missing
+field, so a new command line would have failed against an old registry, in the middle of a deploy.
+
+## Alerts
+
+The first run of `tools/alerts` left three rules silent besides `Bug`.
+
+| Rule | Why | Change |
+|---|---|---|
+| `JoinsRefused` | A real defect. It watched busy handshakes, but a full cell refuses earlier, at its doors. 60 listeners waited for 100 s unnoticed | Doors count it |
+| `BrokerSlotVacant` | The fault killed every broker, and then none is deposed | The fault kills three of four |
+| `LoopSaturated` | A flood from four bridges did not keep a loop busy enough | A busy program takes one thread's core |
+
+Reading the rules against the metrics found another: `log_faults_total` did not exist until it first rose, and
+`increase()` does not see a series' first value.
+
+## The demo's start
+
+Seven JVMs load the same libraries, and on two cores that is nearly all of the wait: a registry member loads 9,300
+classes. Seconds until the cluster is ready, one run each, where runs of one build differ by about 2 s:
+
+| Change | s |
+|---|---|
+| None | 20.0, 17.6 |
+| Bouncy Castle's jars without their signatures | 18.7 |
+| No bytecode verification | 17.5, 15.6 |
+| That, unsigned jars, and later compilation | 18.0 |
+| No verification, and two registry members in the directories' processes (kept) | 14.7, 15.2, 15.8 |
+
+A class-data archive should save more. It was not tried: it belongs to one JDK build, so a release cannot ship it, and
+the first start is the one that counts.
