@@ -53,3 +53,13 @@ server would hold it, and a bad cell could then mint itself an admin token. We p
 
 **Ed25519 comes from Bouncy Castle.** We expected the JDK's to be as fast. It is 7.5 times slower, which alone would have
 taken 87% of a core in a stampede.
+
+## Later: sessions without garbage
+
+A session's messages carry every frame between servers, and the library's AEAD made 1,064 bytes of garbage for each: it cannot be given a new nonce without new parameter objects. `Aead` now joins
+Bouncy Castle's ChaCha block function and its Poly1305 itself (df07a2e), and allocates nothing. It also checks the tag before it decrypts, which the library does not.
+
+For 330 bytes, the library's stream took 1.10 µs, six calls of its block function 0.72, and the JDK's vectorised cipher 0.33. The JDK's needs new objects for each nonce, and Android 26 lacks it.
+
+That makes two constructions of our own from library primitives, this and the edge's `GcmSealer`. Each is tested against its specification's vectors (RFC 8439 sections 2.4.2 and A.5; cases 1 to 4 of the GCM paper),
+and against the JDK at lengths up to a whole datagram. `GcmSealer` needed no change. [Faster native curves](simulated-listeners.md#the-lag-was-the-order-of-work-not-its-amount) were measured and left out.
