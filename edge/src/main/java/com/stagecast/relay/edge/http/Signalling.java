@@ -126,7 +126,7 @@ public final class Signalling {
 
     private static Response delete(Resources.Resource resource) {
         resource.session().close();
-        return Response.text(200, "ended\n"); // ffmpeg reports an empty answer as a failure
+        return Response.empty(200);
     }
 
     /** A lite agent learns the client's addresses from its checks, so trickled candidates need no action. */
