@@ -5,12 +5,16 @@ import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.config.VoiceTuning;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /** Measures one real voice server behind real brokers and bridges, with every listener checked. */
 final class FanOutBench {
+    /** A server that falls behind packs more than it was told to, and has then not held at that bundle. */
+    private static final double MOST_EXTRA_FRAMES = 1.02;
+
     static final int SEATED_PER_SECOND = 500;
 
     /** The server goes on sending to listeners who have vanished for at least this long, and a second more. */
@@ -104,6 +108,9 @@ final class FanOutBench {
         long deliveries = heard.latencyUs().getTotalCount();
         double delivered = heard.played() / (frames * trial.allListeners());
         double served = deliveries / frames;
+        double bundle = framesPerDatagram(deliveries, before, after);
+        boolean bundledAsAsked = trial.framesPerDatagram() == VoiceTuning.AUTO
+                || bundle <= MOST_EXTRA_FRAMES * trial.framesPerDatagram();
         double coresBusyNs = (double) trial.serverCpus().count() * spent.timeNs() - spent.serverIdleNs();
         return String.format(
                         Locale.ROOT,
@@ -138,9 +145,9 @@ final class FanOutBench {
                 + String.format(
                         Locale.ROOT,
                         "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
-                        heard.holds(delivered) && served >= Crowd.HELD_SHARE * trial.listeners(),
+                        heard.holds(delivered) && bundledAsAsked && served >= Crowd.HELD_SHARE * trial.listeners(),
                         heard.p99Ms(),
-                        framesPerDatagram(deliveries, before, after),
+                        bundle,
                         spent.serverNs() / 1e3 / deliveries);
     }
 

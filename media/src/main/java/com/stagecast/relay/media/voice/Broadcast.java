@@ -175,10 +175,9 @@ final class Broadcast {
         } else if (wave.kind == Wave.Kind.REPEATING && !isLull(nowNs)) {
             from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
         }
-        boolean strict = bundling.isForced() && !late && wave.kind == Wave.Kind.PLAYING;
-        long to = strict ? Math.min(end, from + bundling.frames()) : end;
+        // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
         writeHead(promiseNs, from, chained, nowNs);
-        wave.next = send(wave, from, to);
+        wave.next = send(wave, from, end);
         if (wave.next < end) {
             fanOut.enqueue(wave, nowNs);
         }

@@ -14,6 +14,9 @@ final class Bundling {
     private static final double RAISE_ABOVE_LOAD = 0.7;
     private static final double FULL_LOAD = 0.9;
 
+    /** Listeners wait longer for a full server, also if it has died. So one hiccup must not make it say that it is. */
+    private static final long FULL_AFTER_NS = 400 * Timing.MS;
+
     /** What the load must be expected to stay under, one step down. The distance to the other bound stops flapping. */
     private static final double EASE_BELOW_LOAD = 0.55;
 
@@ -36,6 +39,8 @@ final class Bundling {
     private int framesForCpu;
     private long deepestSinceNs;
     private double load;
+    private long spareNs;
+    private boolean full;
     private long raisedNs;
     private long tightNs;
 
@@ -54,17 +59,13 @@ final class Bundling {
         return frames;
     }
 
-    boolean isForced() {
-        return forced;
-    }
-
     boolean isAtMost() {
         return forced || frames >= MAX_FRAMES;
     }
 
     /** Whether the server is all but full, with nothing more to gain by bundling. */
     boolean isExhausted() {
-        return isAtMost() && load > FULL_LOAD;
+        return isAtMost() && full;
     }
 
     /** The network has been sent too much. */
@@ -81,6 +82,8 @@ final class Bundling {
 
     void adapt(long nowNs) {
         load = env.load();
+        spareNs = load > FULL_LOAD ? spareNs : nowNs;
+        full = nowNs - spareNs >= FULL_AFTER_NS;
         if (!forced) {
             adaptToLoad(nowNs);
             set(Math.max(framesForCpu, ceiling.framesFor(listeners.value(), nowNs)));

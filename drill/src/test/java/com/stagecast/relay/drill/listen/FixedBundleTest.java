@@ -1,0 +1,51 @@
+package com.stagecast.relay.drill.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.media.voice.VoiceOptions;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Servers that are told to send one frame a datagram, and have little time to spare. */
+class FixedBundleTest {
+    private final Show show = new Show(1, 2, 1);
+
+    @Test
+    void aServerThatWasHeldUpCatchesUpInOneDatagram() {
+        SimNode server = serverOfOneListener();
+        long datagrams = show.count("audio_datagrams_total");
+        long frames = show.count("deliveries_total");
+
+        server.process().pause();
+        show.run(45);
+        server.process().resume();
+
+        assertThat(show.count("deliveries_total") - frames).isGreaterThanOrEqualTo(2);
+        assertThat(show.count("audio_datagrams_total") - datagrams).isOne();
+    }
+
+    @Test
+    void aServerThatDiesInABriefSpellOfFullLoadIsLeftAsSoonAsAnyOther() {
+        SimNode server = serverOfOneListener();
+
+        server.process().setLoad(1);
+        show.run(240);
+        show.kill(server);
+        show.run(2000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
+        assertThat(show.mostMissed()).isZero();
+    }
+
+    private SimNode serverOfOneListener() {
+        for (SimNode node : show.cluster.nodes(Role.VOICE)) {
+            node.process().run(new VoiceServer(node.context(), new VoiceOptions(1)));
+        }
+        show.run(3000);
+        List<Phone> crowd = show.seat(1, 20);
+        return show.serverOf(crowd.getFirst());
+    }
+}
