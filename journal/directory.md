@@ -33,6 +33,24 @@ so a first join and a leave are still O(log n) in the directory; that is the pri
 At first an entry was sent as soon as there was anything to send. That is the best for one join and for a stampede, and the worst in between: with 12,000 listeners arriving at six cells, the directories spent 8 cores on 13,836 entries of one join each.
 An entry now waits for a 25 ms pace, unless 32 batches are queued (feafdf3).
 
+## When the leader dies
+
+A cell has 3 s to rejoin, and an election took a third of it. Ratis's follower sleeps for a random 400 to 600 ms and then asks whether it has heard anything in that time, so it notices a death after
+400 to 1,200 ms. In a stampede the two followers' logs also differ, and if the shorter one wakes first it is refused, and the group waits for the other.
+
+Shorter timers were the obvious cure, and we did not build them: the same number says how long a leader may be kept from the CPU, and how slow a disk may be in an election, and a stampede is when both are worst.
+Instead a follower takes the breaking of the leader's stream as the news that it is, and otherwise counts exactly 400 ms. It asks the others whether they have lost the leader too, and the longest log of such a majority stands.
+That is a pre-vote which also picks the candidate, so votes do not split. Safety still rests on the votes alone. The new leader then announces itself, where voice servers used to find it at their next heartbeat.
+
+The longest time without a commit, in `./stagecast bench directory --servers 4 --listeners 40000` on 5 cores:
+
+| | Runs, ms |
+|---|---|
+| Ratis's timers | 767, 786, 852, 909, 915, 988, 1,095, 1,197 |
+| Succession (ca893e3) | 244, 258, 264, 267, 283, 287 |
+
+Up to three runs of the first row (909, 988, 1,095) shared their cores with a build. We did not find out where the remaining quarter of a second goes; the followers open their first connections to each other in it, and run the leader's code for the first time.
+
 ## What the simulation found
 
 Batches and their answers were taken strictly in order, and anything early was dropped, as reordering inside a data centre seemed too rare to matter. But a burst of 16 datagrams is reordered by 25 us of jitter, each reordering cost a 150 ms resend,

@@ -28,6 +28,7 @@ final class CatalogCopy {
     private List<Entry> offered = List.of();
     private long offeredVersion;
     private long offeredUsedNs;
+    private long askedNs;
 
     private @Nullable Link source;
     private List<Entry> received = new ArrayList<>();
@@ -46,6 +47,7 @@ final class CatalogCopy {
     /** Continues the copy of that version from an entry, or starts the one that we have on offer. */
     void sendPages(Link link, long version, int from) {
         long now = env.nowNs();
+        askedNs = now;
         if (version != offeredVersion || offeredVersion == 0) {
             // A copy stays on offer while anybody reads it, so that followers do not keep restarting each other.
             if (offeredVersion == 0 || (offeredVersion != catalog.version() && now - offeredUsedNs > GIVE_UP_NS)) {
@@ -68,6 +70,14 @@ final class CatalogCopy {
                 }
             }
             link.send(out);
+        }
+    }
+
+    /** Lets go of a copy that nobody reads any more, and with it of rooms that have ended since. */
+    void withdrawIfUnread(long now) {
+        if (now - askedNs > GIVE_UP_NS) {
+            offered = List.of();
+            offeredVersion = 0;
         }
     }
 

@@ -252,6 +252,7 @@ public final class CatalogFeed {
 
     private void changed(@Nullable Entry entry) {
         env.counters().get("catalog_version").set(catalog.version());
+        copy.withdrawIfUnread(env.nowNs());
         Change change = new Change(entry);
         watchers.forEach(watcher -> watcher.accept(change));
     }
