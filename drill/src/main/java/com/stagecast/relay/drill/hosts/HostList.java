@@ -98,7 +98,7 @@ public record HostList(
                 in.whole("first_port", 14_000, 1024, 60_000),
                 in.share("local_share"),
                 in.number("asymmetry", 1, 1),
-                in.whole("frames_per_datagram", 0, 1, 3),
+                in.whole("frames_per_datagram", 0, 1, 6),
                 outside);
     }
 
