@@ -76,6 +76,10 @@ final class HostRig extends RealRig implements Share {
                                 .toList());
     }
 
+    /** The oldest go. New servers are dealt round the hosts again, so they take those hosts and not a survivor's. */
+    @Override
+    protected void orderForReplacing(List<Node> servers) {}
+
     @Override
     public Share share() {
         return this;

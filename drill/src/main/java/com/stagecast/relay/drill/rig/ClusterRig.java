@@ -85,7 +85,7 @@ public abstract class ClusterRig implements Rig {
     public final List<Node> replaceServers(String cell, double share) {
         List<Node> servers = new ArrayList<>(layout.nodes(Role.VOICE, cell));
         servers.removeIf(injector::isDestroyed);
-        Collections.shuffle(servers, random);
+        orderForReplacing(servers);
         List<Node> replaced = List.copyOf(servers.subList(0, (int) Math.round(share * servers.size())));
         replaced.forEach(injector::destroy);
         for (Node old : replaced) {
@@ -108,6 +108,11 @@ public abstract class ClusterRig implements Rig {
     /** Any thread. */
     protected final void trouble(String what) {
         troubles.add(what);
+    }
+
+    /** Puts the servers that are to go first. */
+    protected void orderForReplacing(List<Node> servers) {
+        Collections.shuffle(servers, random);
     }
 
     private void enrol(Node node) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
@@ -90,6 +91,22 @@ class JamTest {
         show.run(6000);
 
         assertThat(show.count("network_overruns_total")).isZero();
+    }
+
+    @Test
+    void listenersWithNoStandbyLeaveAServerThatIsJammedByItself() {
+        List<Phone> crowd = show.seat(20, 20);
+        SimNode slow = show.serverOf(crowd.getFirst());
+        SimNode other = show.cluster.nodes(Role.VOICE).stream().filter(node -> node != slow).findFirst().orElseThrow();
+        show.kill(other);
+        show.run(4000);
+
+        show.impose(slow, Show.delayed(500));
+        show.cluster.fleet().start(other.node());
+        show.loses = (from, to, _) -> from.equals(slow.process().address()) && to.equals(other.process().address());
+        show.run(12_000);
+
+        assertThat(sharePlayedOver(2)).isGreaterThan(0.97);
     }
 
     private void fill() {

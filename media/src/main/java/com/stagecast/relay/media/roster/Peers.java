@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
     private static final long REPORT_NS = 200 * Timing.MS;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
+    private static final int SEATS_WHEN_STRAINED = 20;
     private static final int MIN_CROWD = Placement.LISTENERS_PER_SERVER / 2;
 
     private final Env env;
@@ -38,6 +39,7 @@ public final class Peers {
     private final Long2IntOpenHashMap crowdsElsewhere = new Long2IntOpenHashMap();
     private final Writer out = new Writer();
     private int seatsTaken;
+    private boolean strained;
     private long reportAtNs;
     private boolean stale;
     private Placement forJoins = Placement.NONE;
@@ -96,6 +98,11 @@ public final class Peers {
                         each.getValue().load().seatsCanaries() && each.getKey().compareTo(self.name()) >= 0);
     }
 
+    /** A server that is short of time or of network is offered, as a server or a standby, only if all the others are. */
+    public void setStrained(boolean isStrained) {
+        strained = isStrained;
+    }
+
     void count(long room, int change) {
         seatsTaken += change;
         if (listenersByRoom.addTo(room, change) + change == 0) {
@@ -110,7 +117,7 @@ public final class Peers {
     long onTick(long now, boolean feedAlive, boolean committing) {
         if (now >= reportAtNs) {
             reportAtNs = now + REPORT_NS;
-            Load load = new Load(feedAlive, committing, seatsTaken, crowds(), true);
+            Load load = new Load(feedAlive, committing, seatsToReport(), crowds(), true);
             note(self.name(), load);
             load.write(out);
             mesh.links(Role.VOICE).stream().filter(Link::isDialed).forEach(peer -> peer.send(out));
@@ -119,6 +126,11 @@ public final class Peers {
             refresh();
         }
         return reportAtNs;
+    }
+
+    private int seatsToReport() {
+        Node current = mesh.catalog().node(self.name());
+        return strained && current != null ? Math.max(seatsTaken, current.seats() - SEATS_WHEN_STRAINED) : seatsTaken;
     }
 
     private void note(String node, Load load) {

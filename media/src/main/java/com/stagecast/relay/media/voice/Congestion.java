@@ -36,8 +36,8 @@ final class Congestion {
 
     private static final long BREAK_NS = 5 * Timing.SECOND;
 
-    /** Without word of the queue for this long, whole bundles are tried again. */
-    private static final long THIN_FOR_NS = 3 * Timing.SECOND;
+    /** Without word of the queue for this long, it is taken to be gone. */
+    private static final long POLL_HOLDS_NS = 3 * Timing.SECOND;
 
     private static final int MOST_THINNED = Ceiling.MOST_FRAMES - 2;
 
@@ -49,7 +49,7 @@ final class Congestion {
     private final Tolerance covers = new Tolerance(COVERS_PER_SECOND, COVERS_PER_LISTENER_AT_ONCE);
     private long breakUntilNs;
     private long rationUntilNs;
-    private long thinUntilNs;
+    private long pollHoldsUntilNs;
     private int thinned;
 
     Congestion(Counters counters, Bundling bundling) {
@@ -78,7 +78,7 @@ final class Congestion {
             return;
         }
         thinned = framesToLeaveOut(nowNs);
-        thinUntilNs = nowNs + THIN_FOR_NS;
+        pollHoldsUntilNs = nowNs + POLL_HOLDS_NS;
         if (queue.sharedMs() <= QUEUED_ABOVE_MS) {
             thinned = Math.max(0, thinned - 1);
         } else if (!queue.isFalling()) {
@@ -90,7 +90,12 @@ final class Congestion {
 
     /** How many frames of each bundle the network has no room for. Most audio in time beats all of it too late. */
     int framesToLeaveOut(long nowNs) {
-        return nowNs < thinUntilNs ? thinned : 0;
+        return nowNs < pollHoldsUntilNs ? thinned : 0;
+    }
+
+    /** Whether audio is waiting in the network. */
+    boolean isQueued(long nowNs) {
+        return nowNs < pollHoldsUntilNs && queue.sharedMs() > QUEUED_ABOVE_MS;
     }
 
     /** Whether listeners should do without repairs. */

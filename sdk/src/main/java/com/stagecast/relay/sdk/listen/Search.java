@@ -232,9 +232,9 @@ final class Search implements Locator.Events {
         unknownRoomSinceNs = 0;
         candidateCell = serversCell;
         long nowNs = env.nowNs();
-        // A cell whose door is no quicker than our own server is behind the same queue.
-        boolean noBetter = serversCell.equals(cell) || (jam.isOn(nowNs) && locator.answerNs() >= Jam.SLOW_NS);
-        boolean useless = goal == Goal.ANOTHER_CELL && noBetter;
+        // A door that is no quicker than our own server is behind the same queue, and so are its servers.
+        boolean sameJam = skipped != null && jam.isOn(nowNs) && locator.answerNs() >= Jam.SLOW_NS;
+        boolean useless = sameJam || (goal == Goal.ANOTHER_CELL && serversCell.equals(cell));
         jam.onAnswer(locator.answerNs(), nowNs);
         candidates = useless
                 ? List.of()

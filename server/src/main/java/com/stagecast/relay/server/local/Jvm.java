@@ -22,12 +22,15 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData");
 
-    /** For a node under real load. The launcher gives {@code stagecast node} the same collector and headers. */
+    /** For a node under real load. The launcher gives {@code stagecast node} the same collector, headers and compiler. */
     public static final Jvm LOADED = new Jvm(
             List.of(),
             List.of(
                     "-XX:+UseZGC",
                     "-XX:+UseCompactObjectHeaders",
+                    // Code that bets on branches never being taken is thrown away in the first stampede or failover.
+                    "-XX:PerMethodTrapLimit=0",
+                    "-XX:PerBytecodeTrapLimit=0",
                     "-Xms256m",
                     "-XX:SoftMaxHeapSize=256m",
                     "-Xmx1g",
