@@ -97,13 +97,17 @@ class JamTest {
     void listenersWithNoStandbyLeaveAServerThatIsJammedByItself() {
         List<Phone> crowd = show.seat(20, 20);
         SimNode slow = show.serverOf(crowd.getFirst());
-        SimNode other = show.cluster.nodes(Role.VOICE).stream().filter(node -> node != slow).findFirst().orElseThrow();
+        SimNode other = show.cluster.nodes(Role.VOICE).stream()
+                .filter(node -> node != slow)
+                .findFirst()
+                .orElseThrow();
         show.kill(other);
         show.run(4000);
 
         show.impose(slow, Show.delayed(500));
         show.cluster.fleet().start(other.node());
-        show.loses = (from, to, _) -> from.equals(slow.process().address()) && to.equals(other.process().address());
+        show.loses = (from, to, _) -> from.equals(slow.process().address())
+                && to.equals(other.process().address());
         show.run(12_000);
 
         assertThat(sharePlayedOver(2)).isGreaterThan(0.97);

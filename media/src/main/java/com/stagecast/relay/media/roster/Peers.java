@@ -40,6 +40,7 @@ public final class Peers {
     private final Writer out = new Writer();
     private int seatsTaken;
     private boolean strained;
+    private boolean roomElsewhere;
     private long reportAtNs;
     private boolean stale;
     private Placement forJoins = Placement.NONE;
@@ -101,6 +102,12 @@ public final class Peers {
     /** A server that is short of time or of network is offered, as a server or a standby, only if all the others are. */
     public void setStrained(boolean isStrained) {
         strained = isStrained;
+    }
+
+    /** Whether another server of the cell is neither strained nor nearly full. */
+    public boolean hasRoomElsewhere() {
+        refresh();
+        return roomElsewhere;
     }
 
     void count(long room, int change) {
@@ -172,6 +179,9 @@ public final class Peers {
                 }
             }
         });
+        roomElsewhere = committing.stream()
+                .anyMatch(server -> server.freeSeats() > 10 * SEATS_WHEN_STRAINED
+                        && !server.node().name().equals(self.name()));
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
         forStandbys = new Placement(standbys(serving));

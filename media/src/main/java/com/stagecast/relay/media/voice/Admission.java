@@ -42,12 +42,15 @@ final class Admission {
     /** A queue at a full server is slower, since its questions take time from those who are seated. */
     private static final long FULL_TURN_NS = Timing.SECOND / 500;
 
+    /** A client that is turned away twice asks a door again. */
+    private static final long LOOK_ELSEWHERE_NS = 80 * Timing.MS;
+
     private static final long SOONEST_TURN_NS = 200 * Timing.MS;
     private static final long LATEST_RUSH_TURN_NS = 1500 * Timing.MS;
     private static final long LATEST_TURN_NS = 5 * Timing.SECOND;
 
-    /** In a rejoin a server is full for a moment, of seats that are about to be replaced. */
-    private static final long FULL_FOR_NS = 2 * Timing.SECOND;
+    /** In a rejoin a server is full for a while, of seats that are about to be replaced or to lapse. */
+    private static final long FULL_FOR_NS = 4 * Timing.SECOND;
 
     private final Env env;
     private final NodeContext context;
@@ -102,6 +105,9 @@ final class Admission {
         long nowNs = env.nowNs();
         if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
+        }
+        if (isFull(nowNs) && roster.peers().hasRoomElsewhere()) {
+            return LOOK_ELSEWHERE_NS;
         }
         if (!turns.trySpend(nowNs)) {
             return LATEST_TURN_NS; // More come than turns pass, and each early return would cost a join's time.

@@ -321,8 +321,8 @@ public final class ListenerMachine implements Machine {
         long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs - search.hesitationNs(nowNs);
         boolean serverAnswers = server != null && silentSinceNs != 0 && server.heardNs() > silentSinceNs;
         // A server that is heard but late may be the only one of its cell that is.
-        boolean cellAnswers = answers(standby, nowNs)
-                || (serverAnswers && answers(server, nowNs) && !gate.jam.isOn(nowNs));
+        boolean cellAnswers =
+                answers(standby, nowNs) || (serverAnswers && answers(server, nowNs) && !gate.jam.isOn(nowNs));
         if (seating == null) {
             return Search.Goal.ANY_SERVER;
         } else if (moving && leavingCell && server != null) {

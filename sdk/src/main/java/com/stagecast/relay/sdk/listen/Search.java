@@ -210,6 +210,7 @@ final class Search implements Locator.Events {
         }
         if (line != null && line.hasWaitedInVain(nowNs)) {
             hangUp();
+            candidates = List.of(); // by now the door knows better
             dialNext(0);
         } else if (line != null && nowNs >= giveUpNs(line)) {
             hangUp();

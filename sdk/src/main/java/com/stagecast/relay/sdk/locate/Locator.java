@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Locator {
     private static final long FIRST_ROUND_NS = 80 * Timing.MS;
     private static final long SHORTEST_ROUND_NS = 60 * Timing.MS;
     private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
+    private static final double GOLDEN_SECTION = 0.382;
     private static final int ROUNDS_AT_DOORS = 5;
     private static final int SECOND_TRY_ROUND = 3;
     private static final int SILENT_ROUNDS_TO_BE_WARY = 3;
@@ -42,6 +44,7 @@ public final class Locator {
     private final String room;
     private final Events events;
     private List<Address> learnedDoors = List.of();
+    private final int doorStride;
     private int nextDoor;
     private String avoidedCell = "";
     private long avoidUntilNs;
@@ -93,6 +96,16 @@ public final class Locator {
         this.room = room;
         this.events = events;
         nextDoor = env.random().nextInt(relay.doors().size());
+        doorStride = strideThrough(relay.doors().size());
+    }
+
+    /** Neighbours in a list fail together, as a cell or a rack. This stride visits every door, each far from the last. */
+    private static int strideThrough(int doors) {
+        int stride = Math.max(1, (int) Math.round(doors * GOLDEN_SECTION));
+        while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(doors)).equals(BigInteger.ONE)) {
+            stride++;
+        }
+        return stride;
     }
 
     /** Looks for a seat: in the preferred cell, unless that is empty or has none. */
@@ -197,7 +210,7 @@ public final class Locator {
         int width = isWary() ? 1 : current.rounds;
         for (int left = Math.min(width, allowed); left > 0; left--) {
             current.questions++;
-            nextDoor = (nextDoor + 1) % doors.size();
+            nextDoor = (nextDoor + doorStride) % doors.size();
             ask(current, doors.get(nextDoor), step);
         }
         for (int left = learnedDoors.isEmpty() ? 0 : isWary() ? 1 - current.rounds % 2 : current.rounds - 1;

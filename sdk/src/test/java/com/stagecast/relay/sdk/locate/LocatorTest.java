@@ -136,6 +136,17 @@ class LocatorTest {
         assertThat(client.delays).containsExactly("null", "NO_SUCH_ROOM");
     }
 
+    @Test
+    void doorsThatFailedTogetherAreNotAskedOneAfterAnother() {
+        List<Address> url =
+                IntStream.range(0, 80).mapToObj(i -> Address.ipv4(50, 1 + i)).toList();
+        url.subList(40, 80).forEach(door -> answers.put(door, answers.get(doors(0).get(0))));
+        clients.clear();
+        IntStream.range(30, 60).forEach(i -> clients.add(new Client(i, url)));
+
+        assertAllFind("c0", 150 * MS);
+    }
+
     private void assertAllFind(String cell, long withinNs) {
         clients.forEach(Client::search);
         world.runFor(withinNs);
@@ -159,8 +170,11 @@ class LocatorTest {
         long foundAtNs;
 
         Client(int number) {
+            this(number, List.of(doors(0).get(0), doors(1).get(0), doors(2).get(0)));
+        }
+
+        Client(int number, List<Address> url) {
             process = world.spawn(Address.ipv4(100 + number, 1));
-            List<Address> url = List.of(doors(0).get(0), doors(1).get(0), doors(2).get(0));
             locator = new Locator(process, new Relay(url, new Trust(new byte[32])), "final", this);
             process.run(this);
         }
