@@ -49,6 +49,7 @@ The longest time without a commit, in `./stagecast bench directory --servers 4 -
 | Ratis's timers | 767, 786, 852, 909, 915, 988, 1,095, 1,197 |
 | Succession (ca893e3) | 244, 258, 264, 267, 283, 287 |
 
+`TortureTest` agrees: before, on a much busier machine, 240 faults lost none of 325,142 writes, and the median wait was 979 ms for a killed leader and 956 ms for a paused one. Now they take 188 to 283 ms and 451 to 659 ms.
 Up to three runs of the first row (909, 988, 1,095) shared their cores with a build. We did not find out where the remaining quarter of a second goes; the followers open their first connections to each other in it, and run the leader's code for the first time.
 
 ## What the simulation found

@@ -86,13 +86,16 @@ class GrowthTest {
             arrive.accept(MS / 10);
         });
         List<Map<Role, Long>> work = new ArrayList<>();
+        List<Map<Role, Long>> workOfJoins = new ArrayList<>();
         for (int perCell : List.of(2, 18)) {
+            bytes.clear();
             List<Fan> fans = IntStream.rangeClosed(1, 50)
                     .mapToObj(cell -> show.join(perCell, "cell-" + cell))
                     .flatMap(List::stream)
                     .toList();
             show.runFor(2 * SECOND);
             assertThat(fans).allMatch(Fan::hears);
+            workOfJoins.add(Map.copyOf(bytes));
             bytes.clear();
             show.runFor(2 * SECOND);
             work.add(Map.copyOf(bytes));
@@ -103,6 +106,12 @@ class GrowthTest {
         for (Role role : List.of(Role.REGISTRY, Role.BROKER, Role.DIRECTORY)) {
             assertThat(work.getLast().get(role))
                     .as("%s", role)
+                    .isLessThan(work.getFirst().get(role) * 21 / 20);
+        }
+        // Only a cell's own directory hears of a join.
+        for (Role role : List.of(Role.REGISTRY, Role.BROKER)) {
+            assertThat(workOfJoins.getLast().get(role))
+                    .as("%s in joins", role)
                     .isLessThan(work.getFirst().get(role) * 21 / 20);
         }
     }
