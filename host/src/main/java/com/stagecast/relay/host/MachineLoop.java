@@ -1,5 +1,6 @@
 package com.stagecast.relay.host;
 
+import com.stagecast.relay.host.linux.Background;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
 import com.stagecast.relay.host.linux.Priority;
@@ -102,6 +103,7 @@ public final class MachineLoop extends Loop implements Env {
             boolean granted = Priority.AUDIO.take();
             counters().get("loop_has_priority").set(granted ? 1 : 0);
             if (!granted) {
+                Background.yieldIfOnOneCore();
                 LOG.warn("on a busy core, other threads may hold up audio: set LimitNICE=-15, or grant CAP_SYS_NICE");
             }
         });

@@ -30,6 +30,7 @@ public enum Syscall {
     SETSOCKOPT(54, 208),
     GETSOCKOPT(55, 209),
     KILL(62, 129),
+    SETPRIORITY(141, 140),
     PRCTL(157, 167),
     EPOLL_CTL(233, 21),
     PPOLL(271, 73),
