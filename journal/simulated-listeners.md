@@ -1,7 +1,7 @@
 # What a simulated listener costs
 
 `stampede.toml` was void at df58385: its listeners heard again in time, but their threads fell 422 ms behind. And a simulated listener cost
-about 22 µs a datagram, which set the price of every large run. We wanted no lag, and 6 µs. We got the first and a tenth of the second.
+about 22 µs a datagram, which set the price of every large run. We wanted no lag, and 6 µs. We got the first, and not the second.
 
 Unless stated, figures are from `drill --against` a cell of two servers, with all listeners on one thread and a socket each, three frames a datagram, on a busy shared machine.
 
@@ -41,7 +41,7 @@ Our first version ran key exchanges in every turn. With 5,000 listeners on the t
 
 A newcomer's wait for its key exchange used to be part of the lag, and now is not. We think that this is right: the lag voids a run because a late client blames its server and asks for help, and a newcomer whose timers stand
 still does neither. The wait cannot flatter the relay's times, since it lies inside `rejoin_s` and `first_frame_s`. It can flatter its load, by spreading the hellos. So it is reported, and voids a run above 500 ms,
-a third of the time that a server needs for its 5,000. It is often over 200 ms, so a run that passes now might not under the old measure.
+a third of the time that a server needs for its 5,000. It was 218 to 244 ms in the runs that passed below, so the old measure would still have voided them.
 
 ### On 32 cores
 
@@ -52,9 +52,18 @@ a third of the time that a server needs for its 5,000. It is often over 200 ms, 
 | df58385 | void, void, void | 9,491; 10,280; 968 | | 13.0; 14.0; 2.7 | 832; 700; 280 |
 | 587b807 | void, void, passed | 1,214; 277; 141 | 873; 355; 414 | 2.4; 2.0; 2.2 | 627; 249; 148 |
 
+We blamed the host, and were only half right. On a quiet machine cf3014b was void too, at 242 ms, in the first rejoin alone. `-Xlog:deoptimization` then showed two dozen traps in compiled code as the first rejoin began, at branches
+that the sound check never takes. So the flag that had seemed to make things worse above was the cure: it left none. That one run had only shown the compiler competing for the core. The client's heap also grew to 5.5 GB
+between collections, all of it fresh pages. We changed both at once (86787ca), and cannot say how the gain divides. On an idle machine, with under 8 s stolen:
+
+| Commit | Verdict | Lag, ms | Key exchange's wait, ms | Worst rejoin, s | Worst gap, ms |
+|---|---|---|---|---|---|
+| df58385 | void, void, void | 825; 553; 306 | | 2.1; 2.2; 2.0 | 569; 348; 232 |
+| 875e221 | passed, passed, passed | 80; 42; 24 | 218; 220; 244 | 1.9; 2.0; 2.1 | 123; 82; 69 |
+
 ## The steady cost is waiting for memory
 
-With 2,000 listeners, 70% on fibre and 30% on phone links, df58385 cost 15.1, 15.6 and 16.9 µs a datagram. (The 22 is what a thread shows when it has fallen behind.) `perf` gave:
+With 2,000 listeners, 70% on fibre and 30% on phone links, df58385 cost 15.1, 15.6 and 16.9 µs a datagram. (We saw 22.8 too, with 2,500 listeners on a thread that had fallen behind.) `perf` gave:
 
 | Share | Where |
 |---|---|
@@ -72,9 +81,9 @@ The first three rows are 7 µs, so 6 was never in reach with a socket for each. 
 | List each listener's objects by reflection, and read them all before its turn, so that the misses overlap (687c1cc) | 14.3: the time only moved into the fetching | no |
 | The parallel collector, for its cheaper write barrier | 15.3 | no |
 | ZGC | 14.2, 16.4 | no |
-| `-XX:PerMethodTrapLimit=0` | 15.1, 15.6 | no |
+| `-XX:PerMethodTrapLimit=0` | 15.1, 15.6 | yes, for the lag |
 
-So the gain is about a tenth, and barely outside the noise. Not tried: one socket for many ports, which needs root or a routed range, and sparing the SDK its full check of each promise that a later datagram has already kept (about 5% in the profile).
+So the code gained about a tenth, barely outside the noise, and the flag that ends the lag spends it again. Not tried: one socket for many ports, which needs root or a routed range, and sparing the SDK its full check of each promise that a later datagram has already kept (about 5% in the profile).
 
 ## Memory and pauses
 
@@ -85,3 +94,8 @@ A young generation of 512 MiB in place of 128 made them rarer and worse, 56 and 
 
 It does not grow with listeners, but with the cells whose listeners the host plays: the longest gaps and a histogram for each second of each cell. In the 100,000 run, hosts that played six cells wrote 152 KB, of which the cells were 130.
 Writing gaps as arrays of differences saved 12%, and rounding them to 0.1 ms 24%. Neither was worth a second format, since a host that has a `region` plays only that region's cells. Reading and judging 700 copies of the largest record took 13 s and 2.3 GB.
+
+## What the server's figure turned up
+
+Measuring `bench joins` again showed no gain from any of this, about 500 µs a join before and after, and a loss that nobody had noticed. At 10 times its capacity a server completed a quarter to a third of its peak, where the manual
+said 79%. Turns had since been capped at 1.5 s for a stampede's sake (6264470), so a lasting flood came back every second. Sending the excess away for 5 s (f78f5ee) brought it to 69%.
