@@ -10,6 +10,9 @@ A leak is a slope, and the relay has several memories that rise for hours by des
 | Seven nodes, 20 visits a second, each cheap room waiting for the last | About 82% of the two cores, and every visitor heard. But at 19 writes a second the registry's 200,000 remembered writes would have taken three hours to fill. Stopped |
 | The same, after 200,000 writes made as fast as they go (under three minutes) | The registry's live heap starts near 100 MiB, against 24 empty, and has no slope left to hide a leak in. This is `drill soak` |
 
+The writes were first sent 128 at a time from the start. On three cores that worked. On one it collapsed to 5 writes a second: calls timed out during their TLS handshakes, and
+`ApiClient` answered with more connections. Opening them gradually gave 45 a second there, which is still too few to be of use.
+
 Three more choices follow from the same worry. No name is used twice, so whatever is kept by name grows. Only two nodes are ever killed, since a restart wipes the evidence;
 the other five must clean up after them. And the heap is read after a full collection, by the node itself, because the used heap of `/metrics` swings by more than a leak would add.
 

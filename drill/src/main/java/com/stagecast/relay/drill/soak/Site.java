@@ -23,6 +23,7 @@ final class Site implements AutoCloseable {
     private static final long TOKEN_LIFE_MS = TimeUnit.DAYS.toMillis(30);
     private static final int REMEMBERED_WRITES = 200_000;
     private static final int FILLING_CALLS = 128;
+    private static final int WRITES_PER_NEW_CALL = 100;
 
     final Relay relay;
     final Swarm swarm;
@@ -55,8 +56,12 @@ final class Site implements AutoCloseable {
      * during the soak, and a leak could hide in their growth.
      */
     void fillRegistry() throws InterruptedException {
-        Semaphore calls = new Semaphore(FILLING_CALLS);
+        Semaphore calls = new Semaphore(0);
         for (int writes = 0; writes < REMEMBERED_WRITES; writes += 2) {
+            // Opening all connections at once would keep cold nodes in TLS handshakes until every call timed out.
+            if (writes % WRITES_PER_NEW_CALL == 0 && writes / WRITES_PER_NEW_CALL < FILLING_CALLS) {
+                calls.release();
+            }
             String room = newName("early");
             calls.acquire();
             api.call("", new Write.CreateRoom(room), _ -> api.call("", new Write.EndRoom(room), _ -> calls.release()));
