@@ -52,6 +52,7 @@ final class Shows {
         site.call(new Write.CreateRoom(room), () -> {
             takeTurn(room);
             newestShow = room;
+            site.after(LONGEST_VISIT_MS, () -> newestShow = newestShow.equals(room) ? FINAL : newestShow);
             site.after(TURN_MS - 1000, () -> site.call(new Write.EndRoom(room)));
         });
     }
