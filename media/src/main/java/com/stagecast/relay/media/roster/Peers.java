@@ -99,12 +99,12 @@ public final class Peers {
                         each.getValue().load().seatsCanaries() && each.getKey().compareTo(self.name()) >= 0);
     }
 
-    /** A server that is short of time or of network is offered, as a server or a standby, only if all the others are. */
+    /** A server that is short of time or of network, or has a long line, is offered, as a server or a standby, only if all the others are. */
     public void setStrained(boolean isStrained) {
         strained = isStrained;
     }
 
-    /** Whether another server of the cell is neither strained nor nearly full. */
+    /** Whether a quarter of the cell's servers are neither strained nor nearly full. Fewer would be swamped at once. */
     public boolean hasRoomElsewhere() {
         refresh();
         return roomElsewhere;
@@ -179,9 +179,11 @@ public final class Peers {
                 }
             }
         });
-        roomElsewhere = committing.stream()
-                .anyMatch(server -> server.freeSeats() > 10 * SEATS_WHEN_STRAINED
-                        && !server.node().name().equals(self.name()));
+        long roomy = committing.stream()
+                .filter(server -> server.freeSeats() > 10 * SEATS_WHEN_STRAINED)
+                .filter(server -> !server.node().name().equals(self.name()))
+                .count();
+        roomElsewhere = 4 * roomy >= Math.max(1, committing.size());
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
         forStandbys = new Placement(standbys(serving));

@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
@@ -36,21 +35,8 @@ final class Admission {
     /** After an outage that all cells shared, those who were looking for a better one must find their own back first. */
     private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
 
-    /** Those who are turned away are given turns this far apart: a rush at about the pace that it can be served. */
-    private static final long RUSH_TURN_NS = Timing.SECOND / 2500;
-
-    /** A queue at a full server is slower, since its questions take time from those who are seated. */
-    private static final long FULL_TURN_NS = Timing.SECOND / 500;
-
     /** A client that is turned away twice asks a door again. */
     private static final long LOOK_ELSEWHERE_NS = 80 * Timing.MS;
-
-    private static final long SOONEST_TURN_NS = 200 * Timing.MS;
-    private static final long LATEST_RUSH_TURN_NS = 1500 * Timing.MS;
-    private static final long LATEST_TURN_NS = 5 * Timing.SECOND;
-
-    /** In a rejoin a server is full for a while, of seats that are about to be replaced or to lapse. */
-    private static final long FULL_FOR_NS = 4 * Timing.SECOND;
 
     private final Env env;
     private final NodeContext context;
@@ -59,11 +45,9 @@ final class Admission {
     private final Rules rules;
     private final Seats seats;
     private final FanOut fanOut;
-    private final Allowance turns = new Allowance(RUSH_TURN_NS, LATEST_TURN_NS);
+    private final Turns turns = new Turns();
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
-    private long lastTurnNs;
-    private long roomNs; // when the server last had room
 
     /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
     interface Applicant {
@@ -106,18 +90,12 @@ final class Admission {
         if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
-        if (isFull(nowNs) && roster.peers().hasRoomElsewhere()) {
-            return LOOK_ELSEWHERE_NS;
-        }
-        if (!turns.trySpend(nowNs)) {
-            return LATEST_TURN_NS; // More come than turns pass, and each early return would cost a join's time.
-        }
-        boolean lasting = nowNs - roomNs > FULL_FOR_NS;
-        long turnNs = lastTurnNs + (lasting ? FULL_TURN_NS : RUSH_TURN_NS);
-        long latestNs = nowNs + (lasting ? LATEST_TURN_NS : LATEST_RUSH_TURN_NS);
-        // Past the last turn, a second line is dealt over the same stretch of time.
-        lastTurnNs = turnNs > latestNs ? nowNs + SOONEST_TURN_NS : Math.max(turnNs, nowNs + SOONEST_TURN_NS);
-        return lastTurnNs - nowNs;
+        boolean hopeless = seats.isFull() || turns.isLineLong(nowNs);
+        return hopeless && roster.peers().hasRoomElsewhere() ? LOOK_ELSEWHERE_NS : turns.next(nowNs);
+    }
+
+    boolean hasLongLine(long nowNs) {
+        return turns.isLineLong(nowNs);
     }
 
     /** The same for a ticket, which is cheap and may be what keeps a listener hearing. */
@@ -161,7 +139,9 @@ final class Admission {
 
     /** Moves on the joins that wait for a feed. */
     void step(long nowNs) {
-        roomNs = isFull(nowNs) ? roomNs : nowNs;
+        if (!isFull(nowNs)) {
+            turns.onRoom(nowNs);
+        }
         if (!unfed.isEmpty()) {
             List<Unfed> waiting = unfed;
             unfed = new ArrayList<>();

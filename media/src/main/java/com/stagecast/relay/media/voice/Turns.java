@@ -1,0 +1,50 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** Tells each listener who is turned away when to come back, so that a crowd returns at a pace that can be served. */
+final class Turns {
+    private static final long RUSH_TURN_NS = Timing.SECOND / 2500;
+
+    /** A line at a full server is slower, since its questions take time from those who are seated. */
+    private static final long FULL_TURN_NS = Timing.SECOND / 500;
+
+    private static final long SOONEST_NS = 200 * Timing.MS;
+    private static final long LATEST_IN_RUSH_NS = 1200 * Timing.MS;
+    private static final long LATEST_NS = 5 * Timing.SECOND;
+    private static final long LONG_LINE_NS = 300 * Timing.MS;
+
+    /** More turns than a stampede takes, even when half of the cell's servers are left to serve it. */
+    private static final long STAMPEDE_NS = 30_000 * RUSH_TURN_NS;
+
+    /** In a rejoin a server is full for a while, of seats that are about to be replaced or to lapse. */
+    private static final long FULL_FOR_NS = 4 * Timing.SECOND;
+
+    private final Allowance pace = new Allowance(RUSH_TURN_NS, STAMPEDE_NS);
+    private long lastTurnNs;
+    private long furthestTurnNs;
+    private long roomNs;
+
+    void onRoom(long nowNs) {
+        roomNs = nowNs;
+    }
+
+    /** How long the next in line is to wait. */
+    long next(long nowNs) {
+        if (!pace.trySpend(nowNs)) {
+            return LATEST_NS; // More come than turns pass, and each early return would cost a join's time.
+        }
+        boolean lasting = nowNs - roomNs > FULL_FOR_NS;
+        long turnNs = lastTurnNs + (lasting ? FULL_TURN_NS : RUSH_TURN_NS);
+        long latestNs = nowNs + (lasting ? LATEST_NS : LATEST_IN_RUSH_NS);
+        // Past the last turn, a second line is dealt over the same stretch of time.
+        lastTurnNs = turnNs > latestNs ? nowNs + SOONEST_NS : Math.max(turnNs, nowNs + SOONEST_NS);
+        furthestTurnNs = Math.max(furthestTurnNs, lastTurnNs);
+        return lastTurnNs - nowNs;
+    }
+
+    boolean isLineLong(long nowNs) {
+        return furthestTurnNs - nowNs > LONG_LINE_NS;
+    }
+}
