@@ -40,7 +40,6 @@ public final class Peers {
     private final Writer out = new Writer();
     private int seatsTaken;
     private boolean strained;
-    private boolean roomElsewhere;
     private long reportAtNs;
     private boolean stale;
     private Placement forJoins = Placement.NONE;
@@ -99,15 +98,9 @@ public final class Peers {
                         each.getValue().load().seatsCanaries() && each.getKey().compareTo(self.name()) >= 0);
     }
 
-    /** A server that is short of time or of network, or has a long line, is offered, as a server or a standby, only if all the others are. */
+    /** A server whose network is full is offered, as a server or a standby, only if all the others are too. */
     public void setStrained(boolean isStrained) {
         strained = isStrained;
-    }
-
-    /** Whether a quarter of the cell's servers are neither strained nor nearly full. Fewer would be swamped at once. */
-    public boolean hasRoomElsewhere() {
-        refresh();
-        return roomElsewhere;
     }
 
     void count(long room, int change) {
@@ -179,11 +172,6 @@ public final class Peers {
                 }
             }
         });
-        long roomy = committing.stream()
-                .filter(server -> server.freeSeats() > 10 * SEATS_WHEN_STRAINED)
-                .filter(server -> !server.node().name().equals(self.name()))
-                .count();
-        roomElsewhere = 4 * roomy >= Math.max(1, committing.size());
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
         forStandbys = new Placement(standbys(serving));

@@ -35,9 +35,6 @@ final class Admission {
     /** After an outage that all cells shared, those who were looking for a better one must find their own back first. */
     private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
 
-    /** A client that is turned away twice asks a door again. */
-    private static final long LOOK_ELSEWHERE_NS = 80 * Timing.MS;
-
     private final Env env;
     private final NodeContext context;
     private final Catalog catalog;
@@ -90,12 +87,7 @@ final class Admission {
         if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
-        boolean hopeless = seats.isFull() || turns.isLineLong(nowNs);
-        return hopeless && roster.peers().hasRoomElsewhere() ? LOOK_ELSEWHERE_NS : turns.next(nowNs);
-    }
-
-    boolean hasLongLine(long nowNs) {
-        return turns.isLineLong(nowNs);
+        return turns.next(nowNs);
     }
 
     /** The same for a ticket, which is cheap and may be what keeps a listener hearing. */

@@ -11,9 +11,8 @@ final class Turns {
     private static final long FULL_TURN_NS = Timing.SECOND / 500;
 
     private static final long SOONEST_NS = 200 * Timing.MS;
-    private static final long LATEST_IN_RUSH_NS = 1200 * Timing.MS;
+    private static final long LATEST_IN_RUSH_NS = 1500 * Timing.MS;
     private static final long LATEST_NS = 5 * Timing.SECOND;
-    private static final long LONG_LINE_NS = 300 * Timing.MS;
 
     /** More turns than a stampede takes, even when half of the cell's servers are left to serve it. */
     private static final long STAMPEDE_NS = 30_000 * RUSH_TURN_NS;
@@ -23,7 +22,6 @@ final class Turns {
 
     private final Allowance pace = new Allowance(RUSH_TURN_NS, STAMPEDE_NS);
     private long lastTurnNs;
-    private long furthestTurnNs;
     private long roomNs;
 
     void onRoom(long nowNs) {
@@ -40,11 +38,6 @@ final class Turns {
         long latestNs = nowNs + (lasting ? LATEST_NS : LATEST_IN_RUSH_NS);
         // Past the last turn, a second line is dealt over the same stretch of time.
         lastTurnNs = turnNs > latestNs ? nowNs + SOONEST_NS : Math.max(turnNs, nowNs + SOONEST_NS);
-        furthestTurnNs = Math.max(furthestTurnNs, lastTurnNs);
         return lastTurnNs - nowNs;
-    }
-
-    boolean isLineLong(long nowNs) {
-        return furthestTurnNs - nowNs > LONG_LINE_NS;
     }
 }

@@ -81,9 +81,7 @@ public final class VoiceServer implements Machine {
             seats.step(nowNs);
             remote.step(nowNs);
             roster.setFeedAlive(audiences.isAnyFeedAlive());
-            roster.peers()
-                    .setStrained(
-                            fanOut.isBusy(nowNs) || fanOut.congestion.isQueued(nowNs) || admission.hasLongLine(nowNs));
+            roster.peers().setStrained(fanOut.congestion.isQueued(nowNs));
         }
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
         return fanOut.sendSlice() ? nowNs : Math.min(dueNs, stepAtNs);
