@@ -26,7 +26,7 @@ last five seconds, or for a rejoin the first second in which nine tenths were pl
 | And listeners wait for answers, and covers are rationed | 100% | recovers at 19 s | 0 | 0 | 5 s | 4 s | 9 and 13 s |
 | And bundles are thinned as a last resort | 100% | 44% and rising | 87% | 52% | 5 s | 4 s | 9 and 17 s |
 
-The last row was taken just before e3238c8, which waits a second longer before it thins.
+The last row was taken just before e3238c8. The poll of 1862646 changed single cells by up to 15 points either way, and the rejoins at 110% to 9 and 13 s.
 
 **We expected the first row to be the cure,** since it halves the datagrams. It cured only shallow queues. Requests for help filled
 whatever it freed. The cure is the second row, and it is the old rule of every transport protocol: do not repeat a question
@@ -40,7 +40,8 @@ barely heard; sending all six too late is silence.
 ## How the server decides
 
 - **One decision for the server, not for each listener.** A listener cannot tell a shared queue from its own radio, and on its own
-  radio a larger bundle only lengthens each loss. The server acts when over half of its listeners agree.
+  radio a larger bundle only lengthens each loss. The server acts when two thirds of its listeners agree, and the queue is not already falling. The price is that a
+  jam which only a quarter share gets no larger bundles.
 - **A report counts once every 3 s.** We first counted every ping, and then weighed each by the time since the last. Either way a
   quarter of the listeners could outvote the rest, because those in trouble all ping at once.
 - **It learns a ceiling, and does not step down on a timer.** A timer would overrun the network every few seconds for as long as it is
@@ -48,8 +49,16 @@ barely heard; sending all six too late is silence.
 - **Loss is reported in pings too.** A busy server is asked for no repairs, and those had been its only news of loss. It stopped at
   four frames for 8 s where six were needed.
 
+## What did not help
+
+- **Answering a refused cover with a beacon.** The listener took the beacon for an answer, and asked again 45 ms later. Silence lets it back off.
+- **Stopping the audio to seats whose pings are overdue.** It was meant to shed the departed in a rejoin. No rejoin got quicker, because nobody is there to
+  report the queue until the crowd is back.
+- **On real sockets with little to spare,** we could show no gain: 2,400 listeners behind a shaped link of 140 Mbit/s, 15% over their need, rejoined in 9.1 s,
+  and in 7.9 s before the change. Both runs were void for want of cores. With 170 Mbit/s it took 3.5 s.
+
 ## What it costs
 
 At six frames audio is held for 100 ms, which misses the goal of 65 ms and keeps the promise of 250. A server's death then cost the worst listener
 295, 330 and 460 ms on links of 20, 90 and 200 ms (`JamTest`). A network that stays at 60% of need behind a deep queue is still silent for
-5 to 12 s before it settles, and a rejoin with only a tenth to spare takes 9 to 17 s. [Sizing](../docs/sizing.md) therefore asks for half as much again.
+6 to 20 s or more before it settles, and a rejoin with only a tenth to spare takes 9 to 13 s. [Sizing](../docs/sizing.md) therefore asks for half as much again.

@@ -29,10 +29,10 @@ got half of their frames. So all larger runs force three.
 | 40 hosts of 8 cores, listeners local | All 200,000 at p99 61 ms on a quarter of the CPU. But a dead server's 5,000 listeners then all cross into one host, and fill its tunnel |
 | 40 server hosts with 2,200 local listeners each, 39 hosts with 2,900 | Held through every fault but the rejoin |
 
-## What is still wrong
+## The rejoin that never ended
 
-Passing the limit should cost the excess. It costs far more, and does not heal. A listener that misses audio asks its
-standby to cover, asks for repairs and asks the doors for another server, and all of that goes through the same full
+Passing the limit should cost the excess. It cost far more, and did not heal. A listener that missed audio asked its
+standby to cover, asked for repairs and asked the doors for another server, and all of that went through the same full
 pipe. In the worst run, 200,000 listeners sent 42 million `LOCATE`s in 95 s and the servers sent two frames for each one
 played.
 
@@ -43,10 +43,38 @@ the requests for cover, so we cannot yet say how much of this a real audience wo
 
 With local listeners the comparison is clean, and the back-off made no difference: before it and after, the first rejoin stalled at about 150,000. The
 tunnels, at 96 to 99% of their thread before the change, then carry little but the standbys' covers and the doors' traffic.
-One clue is left: in both runs the second rejoin, in which the directory's leader is killed, was the only one to finish.
+[a-full-network.md](a-full-network.md) has the cause and the cure.
 
-Not tried: a budget for covers and repairs at each server, as a share of its ordinary sending; and stopping the audio to a
-seat that has been replaced sooner than the directory says so, since until then a rejoining cell carries up to twice its load.
+## From never to three seconds
+
+We had guessed that the tunnel was short of bytes. A bare C sender showed that it charges by the datagram: 4 to 7 µs at each end, the same
+for 120 bytes as for 620. That is why larger bundles help here.
+
+Each row is one run of `stampede-full-cell.toml`. The three figures are the time until the last of 200,000 hears: in a plain rejoin, with the
+directory's leader killed, and with half of the servers replaced.
+
+| Change | Cores | Seconds | What we saw |
+|---|---|---|---|
+| Waiting out a full network; bundles chosen by the servers | 339 | 25, 37, over 20 | It now climbs back. But a quarter of the listeners' hosts were out of CPU, and a quarter is too few to make a server bundle more |
+| Six frames a datagram, fixed | 339 | 11, 11, over 20 | No half-joins any more. Every host was short of CPU in the rush |
+| Half of the listeners on their servers' hosts | 339 | 13, 14, over 20 | We expected to save the tunnel's cost. The compiler took as much as a core on each host instead |
+| No speculation in the compiler; more hosts | 591 | 3.5, 6.5, over 20 | 191,000 in 2 s. The tail was one server whose own tunnel was full, and whose listeners stayed with it for good |
+| Listeners leave such a server; replacements get the freed hosts | 591 | 2.6, 2.8, 10.7 | Those who started among the dead doors asked them one after another |
+| Doors are asked from all over the list; a full server sends its line elsewhere | 789 | 3.2, 3.6, 9.1 | The first run that was not void. 6,000 were told to wait 5 s, by the rule for overload |
+| A long line is sent elsewhere too (LOSER) | 789 | 3.4, 3.9, 9.7 | Worse: four times the refusals of the run before last, and gaps of 1.4 s |
+ROWLAST
+
+**The compiler.** It compiles only the branches that it has seen taken, and a stampede takes all the others at once. Each one threw away a hot loop, at
+the moment when the loop was most needed. Two flags turn that betting off, for 5 to 10% of the Java code's time. The same run also had more hosts,
+so the gain is not all theirs; the compiler's share of a voice host in the first rush fell from 93% of a core to 21%.
+
+**Sending the line elsewhere** looked like the obvious cure for a tail. But each server learns of its peers' load 200 ms late, so all of them
+sent their lines to the same few, and each bounce cost eight datagrams of the one thing that was short. Waiting one's turn is better.
+
+**What is left** is the third figure. Twenty servers have seats for 160,000, of which 100,000 are held by sessions that have not yet lapsed,
+and each one's tunnel is full at about 2,000 joins a second. The new servers are JVMs started at that moment, and serve from about the third second. Nine
+tenths are back in 5 s. Not tried: a class cache for a quicker start, and putting off a newcomer's standby until the rush is over, which would save three of
+its seven round trips and suspend P4 for it meanwhile.
 
 ## Power cuts
 
