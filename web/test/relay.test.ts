@@ -79,7 +79,10 @@ test("a stock player plays on from the standby when its server is killed", async
 
   t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
   // No frame is sent once it is too old, so the wait for one is at most that age plus the audio that was skipped.
-  const stepMs = longestStepMs(await page.evaluate((first) => probe.packetsMs.slice(first), from - 1));
+  const heardMs = await page.evaluate((first) => [...new Set(probe.packetsMs.slice(first))], from - 1);
+  const stepMs = longestStepMs(heardMs);
+  const missingMs = Math.max(...heardMs) - Math.min(...heardMs) - FRAME_MS * (heardMs.length - 1);
+  assert.ok(missingMs < PROMISED_GAP_MS, `${missingMs} ms of audio never came`);
   assert.ok(stepMs + MAX_AGE_MS < PROMISED_GAP_MS, `the RTP clock stepped by ${stepMs} ms`);
   await studio.hears(page, "ana");
   assert.deepEqual(await page.evaluate(() => probe.states), ["connecting", "connected"]);
