@@ -31,6 +31,14 @@ A browser cannot reuse that code, and porting the handshake and the standby logi
 right. It gets plain frames, with a round-trip bound on the server's clock for their age. It has no standby, which
 docs/browsers.md says.
 
+The tunnel was at first tested only without TLS and with one door. Reading it for a failover test showed that it dialled the
+door's name rather than its address. Behind one DNS name, which is how we tell people to deploy, every tunnel would go to the
+first address and stay dead with that node. `TunnelTest` gives all doors one name that resolves to nothing.
+
+The browser's player only ever added to its queue. Firefox and WebKit both showed 180-200 ms of latency on an idle local link,
+left over from a burst at start-up, until the connection was replaced. `Playhead` now skips whatever part of the
+queue was never needed in two seconds. WebKit then settled at 72-92 ms.
+
 ## Android
 
 The first check against API level 26 failed on `RandomGenerator`, which Android has only from version 15 and which was in
@@ -43,12 +51,5 @@ The first version sealed packets with the JDK's GCM. At 2,300 listeners on one c
 was 74-157 ms in three runs. The collector's log showed a cycle of about 25 ms every 0.7 s: the cipher leaves 1,200 bytes
 of garbage for each packet. `GcmSealer` joins the JDK's AES to Bouncy Castle's multiplication and leaves none, for about
 the same CPU (560-730 ns a packet against 400-830, on a busy core). Commit 8114e14 still has the JDK's. Afterwards the
-same load gave p99s of 19, 24 and 346 ms. So the usual run got much better, and a rare long stall remains. I suspect the
-compiler's threads on the one core, and have not shown it.
-
-A wave of 800 handshakes on that core raised the p99 of those seated to 196 ms. `JoinPace` now spaces joins by the spare
-time. On one core that did not cure it (56, 135 and 383 ms, on another machine), perhaps because the handshake's code is also being
-compiled there; on two cores the seated stay under 60 ms. I did not measure two cores without the pace, so its own share
-of that is unknown.
-
-WebSockets were left at 21-33 us a delivery: each is a TLS record and a system call of its own, through Netty.
+same load gave p99s of 19, 24 and 346 ms. The usual run got much better, and a rare long stall remained. `JoinPace`, which spaces joins by the spare time, did not
+cure it either: [sharing-a-core.md](sharing-a-core.md) has its cause.

@@ -48,6 +48,7 @@ player's server, concealment over the next 10 s (`KILL_AFTER_MS=45000 ./stagecas
 | about 50 s, three runs | 54, 50, 50 ms | 0, 10, 0 ms |
 | about 5 s, one run | 93 ms | 0 ms |
 | about 5 s, one run on two cores | 31 ms | 26 ms |
+| about 5 s, two later runs on five cores | 33, 37 ms | 18, 42 ms |
 
 The standby starts 50-55 ms after the last heartbeat and first sends what was missed, so a buffer of 50 ms covers nearly
 all of it. I distrusted the first result of 0 ms, since ffmpeg reads a file in bursts and that deepens the buffer. The
@@ -57,10 +58,16 @@ In the simulation (`WhepFailoverTest`) a kill loses no frame and the longest wai
 twice while the two servers lose each other across hand-offs. That test first reported a lost frame. The frame had
 arrived: the standby's two catch-up packets had swapped on the way, and the test's player had no jitter buffer.
 
-Firefox ESR 153, over TLS, one run: the stock player lost no packet at the kill, reported `disconnected` between 9 and
-13 s, and `failed` between 29 and 33 s, because it never moves its consent checks to the standby. The browser client
-beside it was on a new server with a new standby within 5 s, without leaving `connected`. Firefox's audio ran on a mock
-device with a slow clock, so that run says nothing about concealment.
+Firefox ESR 153, over TLS, playing into a PulseAudio null sink, one run: the stock player lost and concealed nothing at the kill,
+with a mean jitter buffer of about 80 ms. It reported `disconnected` between 5 and 10 s, and stopped at 29 s, because it never moves its consent
+checks to the standby. The browser client beside it was on a new server within 5 s and had a new standby within 10 s, without leaving `connected`.
+
+GStreamer 1.22's `webrtcbin` lost no frame and was still connected 40 s later, but its output paused for 259 ms. That is
+about its jitter buffer's 200 ms plus the takeover, so I take it to have waited for the packets that the jump in the sequence skips.
+
+The browser test used to assert on Chromium's concealment, which a starved browser inflates. It now asserts on the RTP timestamps
+that the player accepted: nothing older than 400 ms is sent, so a step of under 100 ms means a wait of under 500. `SecondEncoderTest` times
+the other gap, a second encoder's, in the simulation.
 
 ## A standby that was dead from the start
 
