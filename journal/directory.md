@@ -52,6 +52,8 @@ The longest time without a commit, in `./stagecast bench directory --servers 4 -
 `TortureTest` agrees: before, on a much busier machine, 240 faults lost none of 325,142 writes, and the median wait was 979 ms for a killed leader and 956 ms for a paused one. Now they take 188 to 283 ms and 451 to 659 ms.
 Up to three runs of the first row (909, 988, 1,095) shared their cores with a build. We did not find out where the remaining quarter of a second goes; the followers open their first connections to each other in it, and run the leader's code for the first time.
 
+At full size the gain is mostly lost in the noise of the rejoin itself: 2.64, 2.96 and 3.51 s with the leader killed (799e151), against a median of 3.31 s at 9293c30. Without a kill the same runs took 2.39 to 3.07 s.
+
 ## What the simulation found
 
 Batches and their answers were taken strictly in order, and anything early was dropped, as reordering inside a data centre seemed too rare to matter. But a burst of 16 datagrams is reordered by 25 us of jitter, each reordering cost a 150 ms resend,
