@@ -14,6 +14,9 @@ four cores of a 32-core virtual machine that other work held at a load average o
 
 The limits stayed as they were; the load now lasts 480 s. [The runbook](../docs/deploying.md) has the current result.
 
+Apart from that, 0.1.0's SDK listened for 75 s on a seven-process cluster through all three steps of a new cluster key and
+the revocation of a drained server. It lost none of 601,576 frames, and its longest gap was 103 ms.
+
 Adding the canary's state showed how thin the room for change is. Readers ignore bytes after a message's last field, but
 not inside a list, so the states follow the list of servers as a second list. And our JSON reader refused a missing
 field, so a new command line would have failed against an old registry, in the middle of a deploy.
@@ -28,8 +31,20 @@ The first run of `tools/alerts` left three rules silent besides `Bug`.
 | `BrokerSlotVacant` | The fault killed every broker, and then none is deposed | The fault kills three of four |
 | `LoopSaturated` | A flood from four bridges did not keep a loop busy enough | A busy program takes one thread's core |
 
+In the second run those three fired, and `NodeRestarting`, which had fired in the first, did not. Other work shared the
+cores, and we take it that the member's 14 s lives were too short to be scraped twice. A node that dies so early shows
+as `NodeDown`.
+
 Reading the rules against the metrics found another: `log_faults_total` did not exist until it first rose, and
 `increase()` does not see a series' first value.
+
+## systemd
+
+Two Debian 12 guests under QEMU's software emulation took the documented steps, with a local `rsync` in place of SSH. A
+drop-in gave the JVMs lighter options, and they still took four minutes to become ready. Nothing needed fixing: the nodes
+ran as `stagecast` with 4 MiB buffers and their priority, a second `install.sh` delivered new keys and restarted nothing,
+and a killed node was started again after a second. After a reboot the units started by themselves; we stopped the guests
+before they were ready.
 
 ## The demo's start
 
@@ -43,6 +58,9 @@ classes. Seconds until the cluster is ready, one run each, where runs of one bui
 | No bytecode verification | 17.5, 15.6 |
 | That, unsigned jars, and later compilation | 18.0 |
 | No verification, and two registry members in the directories' processes (kept) | 14.7, 15.2, 15.8 |
+
+Later, two demos at once on neighbouring pairs of cores, at a load average of 42, took 17.7 and 21.9 s. So a crowded host
+can still miss 20 s.
 
 A class-data archive should save more. It was not tried: it belongs to one JDK build, so a release cannot ship it, and
 the first start is the one that counts.
