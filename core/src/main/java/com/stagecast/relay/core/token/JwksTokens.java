@@ -106,7 +106,8 @@ public final class JwksTokens implements Tokens {
             throw new IllegalArgumentException("the token keys are not a JSON Web Key Set: " + e.getMessage(), e);
         }
         if (all.isEmpty() || all.size() > MAX_KEYS) {
-            throw new IllegalArgumentException("there must be 1 to " + MAX_KEYS + " token keys whose kty is OKP, EC or RSA, not " + all.size());
+            throw new IllegalArgumentException(
+                    "there must be 1 to " + MAX_KEYS + " token keys whose kty is OKP, EC or RSA, not " + all.size());
         }
         List<IssuerKey> parsed = new ArrayList<>();
         for (JWK jwk : all) {
