@@ -1,6 +1,6 @@
 # The send path
 
-A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); most of the targets against peers are missed. This is why.
+A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); the targets for AF_XDP are missed. This is why.
 
 ## The profile and the floor
 
@@ -24,6 +24,27 @@ The trial is in commit 8b9d8e8.
 Mumble cost 9.1 to 11.3 µs on veth that hour, so even this bare AF_XDP loop is only 2.2 to 2.8 times as cheap, or 6.6 to 8.4 times at 3 frames. The real server costs 6.3 µs a datagram at one frame and 7.5 at three.
 I have not accounted for all of the difference. Its parts are listeners that wait in epoll, which the bare loop's receiver does not; a tag for each listener; seats that have left the cache; and two pings
 every 3 s for each listener, counting the standby. The send-only run has no receivers and no pings, and costs 2.7 µs.
+
+## A second look, with cores of our own
+
+With AF_XDP at one frame a datagram, 81% of the samples were in the kernel and 16% in compiled Java. 60% were under the veth's receive interrupt, which is the listener's side. After the first attempt below it is 88% and 10%.
+So the floor for this path with these listeners is about 5.3 of the 6.1 µs that it then cost, against Mumble's 9 to 11: **twice as cheap is about what a server that did no work of its own would reach,** and so is six times with bundling.
+What is left of ours is flat: the tag 1.3%, headers and checksums 2%, pings about 3%, the collector's and compilers' threads 1.4%. Single runs, in which the machine moves a figure by 10% or more:
+
+| Attempt | Before | After | Verdict |
+|---|---|---|---|
+| A wave keeps its sessions, tags and addresses in arrays (673f67a) | `FanOut.send` 6.4% of the profile; send-only 2.47 µs | 0.8%; 2.04 µs | kept. The later run also had a longer warm-up |
+| No local route in the listeners' namespace | `fib_validate_source` 2.2% | | kept. It was the benchmark's own, and Mumble's namespace never had it |
+| Datagrams gather for 1 ms at a loop that is often woken (b72de26), 3 frames | 2.09, 2.60 µs | 2.17, 2.01 µs | reverted |
+| No garbage from frames or their encryption | the collector's workers had 4.4% in one run at 3 frames | under 0.3% in four | kept; see [the frame path](frame-path.md) |
+
+The third was my wrong guess. `finish_task_switch` had 4.2% of a profile of the process, and nothing in a profile of its core: the profiler was timing its own work at each switch. It may still help a broker with many speakers; that was not tried.
+The alternating runs against `baseline` do not show these gains above the noise on AF_XDP, and with 12,000 listeners the new code was 10 to 14% dearer, for a cause not found.
+
+**The peer's listeners matter.** Our first figures for Mumble came from a C load generator with connected sockets, for which the kernel skips a route look-up. With it Mumble cost 8.68 µs on loopback and 10.03 on veth; with the benchmark's own
+listeners, 7.9 to 9.4 and 9.1 to 11.3. Any difference is inside the noise, but the comparison can now be repeated from this repository.
+**So does the load.** One round with 75,000 datagrams a second for everybody gave 1.19 times the loop's cost, and 1.07, 2.91, 1.72 and 4.48 times as cheap as Mumble (UDP 1 and 3, AF_XDP 1 and 3; send-only 2.93).
+There Mumble was up to 0.8 full and we were about half idle, so the published rounds give each server about three quarters of a core.
 
 ## Other attempts
 
