@@ -12,7 +12,7 @@ final class Bundling {
     static final int MAX_FRAMES = 3;
 
     private static final double RAISE_ABOVE_LOAD = 0.7;
-    private static final double FULL_LOAD = 0.9;
+    private static final double FULL_LOAD = 0.97;
 
     /** Listeners wait longer for a full server, also if it has died. So one hiccup must not make it say that it is. */
     private static final long FULL_AFTER_NS = 400 * Timing.MS;

@@ -91,9 +91,12 @@ final class FanOut {
         return lagNs(nowNs) > 0 && bundling.isAtMost();
     }
 
-    /** Whether it is behind or about to be, or its network is saturated. */
+    /**
+     * Whether it is well behind or about to be, or its network is saturated. Listeners then wait longer for it, also if
+     * it has died, so the slight lag that any nearly full server has now and then does not count.
+     */
     boolean isBusy(long nowNs) {
-        return isBehind(nowNs) || bundling.isExhausted() || congestion.isCongested(nowNs);
+        return (isBehind(nowNs) && lagNs(nowNs) > USUAL_WAIT_NS) || bundling.isExhausted() || congestion.isCongested(nowNs);
     }
 
     /** Starts the body of the next {@link #send}, whose head the caller writes. */
