@@ -12,7 +12,8 @@ final class Bundling {
     static final int MAX_FRAMES = 3;
 
     private static final double RAISE_ABOVE_LOAD = 0.7;
-    private static final double FULL_LOAD = 0.97;
+    private static final double FULL_LOAD = 0.9;
+    private static final double FULL_LOAD_WITH_RESERVE = 0.97;
 
     /** Listeners wait longer for a full server, also if it has died. So one hiccup must not make it say that it is. */
     private static final long FULL_AFTER_NS = 400 * Timing.MS;
@@ -59,6 +60,11 @@ final class Bundling {
         return frames;
     }
 
+    /** Whether its bundles are small, so that a late pass, which packs what has piled up, saves much of its work. */
+    boolean hasReserve() {
+        return frames < MAX_FRAMES;
+    }
+
     boolean isAtMost() {
         return forced || frames >= MAX_FRAMES;
     }
@@ -82,7 +88,7 @@ final class Bundling {
 
     void adapt(long nowNs) {
         load = env.load();
-        spareNs = load > FULL_LOAD ? spareNs : nowNs;
+        spareNs = load > (hasReserve() ? FULL_LOAD_WITH_RESERVE : FULL_LOAD) ? spareNs : nowNs;
         full = nowNs - spareNs >= FULL_AFTER_NS;
         if (!forced) {
             adaptToLoad(nowNs);

@@ -92,11 +92,12 @@ final class FanOut {
     }
 
     /**
-     * Whether it is well behind or about to be, or its network is saturated. Listeners then wait longer for it, also if
-     * it has died, so the slight lag that any nearly full server has now and then does not count.
+     * Whether it is behind or about to be, or its network is saturated. Listeners then wait longer for it, also if it has
+     * died. So a slight lag does not count while the server can make it up by packing a frame more.
      */
     boolean isBusy(long nowNs) {
-        return (isBehind(nowNs) && lagNs(nowNs) > USUAL_WAIT_NS) || bundling.isExhausted() || congestion.isCongested(nowNs);
+        boolean slight = bundling.hasReserve() && lagNs(nowNs) <= USUAL_WAIT_NS;
+        return (isBehind(nowNs) && !slight) || bundling.isExhausted() || congestion.isCongested(nowNs);
     }
 
     /** Starts the body of the next {@link #send}, whose head the caller writes. */
