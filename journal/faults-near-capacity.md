@@ -25,7 +25,7 @@ They showed two faults, both fixed in 64a4738 and held by `FixedBundleTest`:
 ## When to say "busy"
 
 The second fix was not enough. A server also called itself busy whenever a wave had waited 20 ms, and at 80% a pass takes 16. So we tried saying it only at 20 ms more lag, or 97% load (b0b7628).
-Worst gap in ms when a server is paused and when one is lost, one run each:
+Worst gap in ms when a server is paused and when one is lost, one run each. Other work shared four of the clients' cores during most of the second column, though no client fell more than 61 ms behind:
 
 | Path, frames a datagram | Busy early (52adff2) | Busy late |
 |---|---|---|
