@@ -10,6 +10,7 @@ import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.drill.bench.Scrape;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -172,11 +173,7 @@ public final class DirectoryBench implements Callable<Integer> {
     }
 
     private static long metric(NodeConfig node, String name) {
-        return LocalCluster.probe(node, "/metrics")
-                .lines()
-                .filter(line -> line.startsWith("stagecast_" + name + "{"))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
+        return (long) Scrape.of(node).sum(name);
     }
 
     private static void await(String problem, BooleanSupplier condition) throws InterruptedException {

@@ -46,7 +46,7 @@ public final class FuzzCommand implements Callable<Integer> {
                 from,
                 seeds,
                 threads,
-                trial -> trial.violations().forEach(line -> System.out.println("seed " + trial.seed() + ": " + line)));
+                run -> run.violations().forEach(line -> System.out.println("seed " + run.seed() + ": " + line)));
         campaign.summary().forEach(System.out::println);
         if (!campaign.passed()) {
             System.out.println(

@@ -155,10 +155,10 @@ final class Diagnoses {
         if (!found.server().isEmpty()) {
             return new Finding("seat", true, "Seated on " + found.server() + " in " + found.cell() + ".");
         }
-        var eviction = catalog.eviction(room.id(), found.participant());
+        var removed = catalog.removedParticipant(room.id(), found.participant());
         String detail;
-        if (eviction != null) {
-            detail = "Removed at " + Instant.ofEpochMilli(eviction.atMs()) + ". Only a newer token admits them.";
+        if (removed != null) {
+            detail = "Removed at " + Instant.ofEpochMilli(removed.atMs()) + ". Only a newer token admits them.";
         } else if (!found.cell().isEmpty()) {
             detail = "Was seated in " + found.cell() + ", and has left or lost the connection.";
         } else if (!found.silentCells().isEmpty()) {

@@ -21,7 +21,7 @@ public final class Catalog {
     private final NavigableMap<String, Cell> cells = new TreeMap<>();
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
     private final NavigableMap<String, Room> rooms = new TreeMap<>();
-    private final NavigableMap<String, Eviction> evictions = new TreeMap<>();
+    private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
     private long version;
 
@@ -42,7 +42,7 @@ public final class Catalog {
 
     /** Replaces everything by the {@link #entries()} of another version. */
     public void restore(long newVersion, List<Entry> entries) {
-        List.of(nodes, cells, slots, rooms, evictions, roomsById).forEach(each -> each.clear());
+        List.of(nodes, cells, slots, rooms, removedParticipants, roomsById).forEach(each -> each.clear());
         entries.forEach(this::put);
         version = newVersion;
     }
@@ -50,7 +50,7 @@ public final class Catalog {
     /** A copy of every record. */
     public List<Entry> entries() {
         List<Entry> all = new ArrayList<>();
-        List.of(nodes, cells, slots, rooms, evictions).forEach(each -> all.addAll(each.values()));
+        List.of(nodes, cells, slots, rooms, removedParticipants).forEach(each -> all.addAll(each.values()));
         return all;
     }
 
@@ -118,12 +118,18 @@ public final class Catalog {
         return Collections.unmodifiableNavigableMap(rooms);
     }
 
-    public @Nullable Eviction eviction(long room, String participant) {
-        return evictions.get(Eviction.key(room, participant));
+    public @Nullable RemovedParticipant removedParticipant(long room, String participant) {
+        return removedParticipants.get(RemovedParticipant.key(room, participant));
     }
 
-    public int evictionCount() {
-        return evictions.size();
+    /** Whether a removal bars the participant's token that was issued at this time. */
+    public boolean isRemoved(long room, String participant, long issuedAtMs) {
+        RemovedParticipant removed = removedParticipant(room, participant);
+        return removed != null && issuedAtMs <= removed.atMs();
+    }
+
+    public int removedParticipantCount() {
+        return removedParticipants.size();
     }
 
     private void put(Entry entry) {
@@ -131,7 +137,7 @@ public final class Catalog {
             case Node node -> nodes.put(node.name(), node);
             case Cell cell -> cells.put(cell.name(), cell);
             case Slot slot -> slots.put(slot.id(), slot);
-            case Eviction eviction -> evictions.put(eviction.key(), eviction);
+            case RemovedParticipant removed -> removedParticipants.put(removed.key(), removed);
             case Room room -> {
                 rooms.put(room.name(), room);
                 roomsById.put(room.id(), room);
@@ -144,13 +150,13 @@ public final class Catalog {
         switch (removal.kind()) {
             case NODE -> nodes.remove(removal.key());
             case CELL -> cells.remove(removal.key());
-            case EVICTION -> evictions.remove(removal.key());
+            case REMOVED_PARTICIPANT -> removedParticipants.remove(removal.key());
             case ROOM -> {
                 Room ended = rooms.remove(removal.key());
                 if (ended != null) {
                     roomsById.remove(ended.id());
-                    String prefix = Eviction.key(ended.id(), "");
-                    evictions.subMap(prefix, ended.id() + "0").clear(); // '0' follows '/'
+                    String prefix = RemovedParticipant.key(ended.id(), "");
+                    removedParticipants.subMap(prefix, ended.id() + "0").clear(); // '0' follows '/'
                 }
             }
         }

@@ -5,15 +5,15 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
-public sealed interface Entry permits Node, Cell, Slot, Room, Eviction, Entry.Removal {
-    /** Takes a record away. The key is the name of a node, cell or room, or {@link Eviction#key()}. */
+public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Entry.Removal {
+    /** Takes a record away. The key is the name of a node, cell or room, or {@link RemovedParticipant#key()}. */
     record Removal(Kind kind, String key) implements Entry {
         /** The records that can be removed. */
         public enum Kind {
             NODE,
             CELL,
             ROOM,
-            EVICTION
+            REMOVED_PARTICIPANT
         }
     }
 
@@ -23,7 +23,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, Eviction, Entry.Re
             case Cell cell -> cell.write(out.u8(2));
             case Slot slot -> slot.write(out.u8(3));
             case Room room -> room.write(out.u8(4));
-            case Eviction eviction -> eviction.write(out.u8(5));
+            case RemovedParticipant removed -> removed.write(out.u8(5));
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
         }
     }
@@ -34,7 +34,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, Eviction, Entry.Re
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in);
             case 4 -> Room.read(in);
-            case 5 -> Eviction.read(in);
+            case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());
             default -> throw new MalformedException("unknown kind of catalog entry");
         };

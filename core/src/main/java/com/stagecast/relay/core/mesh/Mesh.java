@@ -46,7 +46,7 @@ public final class Mesh implements Machine {
     private final Env env;
     private final NodeContext context;
     private final Role role;
-    private final Doorway doorway;
+    private final Handshakes handshakes;
     private final Vetting vetting;
     private final CatalogFeed feed;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
@@ -74,7 +74,7 @@ public final class Mesh implements Machine {
         this.env = context.env();
         this.context = context;
         this.role = role;
-        doorway = new Doorway(context, role, this::onArrival);
+        handshakes = new Handshakes(context, role, this::onArrival);
         feed = new CatalogFeed(context, role, links.values());
         feed.watch(change -> nodesChanged |= change.touchesNodes());
         on(Topic.PING, this::onPing);
@@ -127,9 +127,9 @@ public final class Mesh implements Machine {
             Link link = bySession.get(id);
             Call call = calls.get(id);
             if (type == Datagram.PROBE) {
-                doorway.onProbe(from, id, in, guests);
+                handshakes.onProbe(from, id, in, guests);
             } else if (type == Datagram.HELLO) {
-                doorway.onHello(from, id, in, guests);
+                handshakes.onHello(from, id, in, guests);
             } else if (link != null) {
                 onSealed(link, link.isDisplaced(id) ? link.displaced() : link.session(), in);
             } else if (call != null && type == Datagram.SEALED) {
@@ -200,7 +200,7 @@ public final class Mesh implements Machine {
         handler.onMessage(link, message);
     }
 
-    private void onArrival(Doorway.Arrival arrival) {
+    private void onArrival(Handshakes.Arrival arrival) {
         Certificate certificate = arrival.credential().certificate();
         Peer peer = new Peer(certificate.node(), arrival.role(), false);
         start(add(peer, certificate.cell()), arrival.session(), arrival.credential());
@@ -228,7 +228,7 @@ public final class Mesh implements Machine {
 
     private void tendLinks(long now) {
         pingAtNs = now + Link.PING_INTERVAL_NS;
-        doorway.expire();
+        handshakes.expire();
         if (nodesChanged) {
             nodesChanged = false;
             peers = knownNodes();
@@ -291,7 +291,7 @@ public final class Mesh implements Machine {
                     context.identity().trust(),
                     node.addressOf(link.role()),
                     peer -> peer.node().equals(node.name()) && peer.roles().contains(link.role()),
-                    doorway.greeting());
+                    handshakes.greeting());
             calls.put(dialer.id(), new Call(link, dialer));
         }
     }

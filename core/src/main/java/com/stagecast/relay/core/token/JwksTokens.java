@@ -19,15 +19,10 @@ public final class JwksTokens implements Tokens {
 
     private static final int MAX_TOKEN_LENGTH = 4096;
 
-    private volatile List<IssuerKey> keys;
+    private final List<IssuerKey> keys;
 
     /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
     public JwksTokens(String jwks) {
-        keys = parse(jwks);
-    }
-
-    /** Trusts these keys from now on. A key set that cannot be used throws, and leaves the old keys in force. */
-    public void replaceKeys(String jwks) {
         keys = parse(jwks);
     }
 

@@ -27,12 +27,12 @@ class JwksTokensTest {
     private final Random random = new Random(1);
     private final SigningKey key = SigningKey.generate(random);
     private final Minter minter = new Minter(key);
-    private final JwksTokens tokens = new JwksTokens(minter.jwks());
+    private JwksTokens tokens = new JwksTokens(minter.jwks());
 
     /** The fixtures were made by jose 6.3.3 from npm, as docs/tokens.md shows: one token for each algorithm. */
     @Test
     void acceptsTokensFromAStockLibraryOfAnotherLanguage() throws Exception {
-        tokens.replaceKeys(fixture("jwks.json"));
+        tokens = new JwksTokens(fixture("jwks.json"));
         List<String> minted = fixture("tokens.txt").lines().toList();
 
         assertThat(minted).hasSize(4);
@@ -54,11 +54,11 @@ class JwksTokensTest {
     }
 
     @Test
-    void swapsKeysWhileRunningAndKeepsTheOldOnesIfTheNewAreUnusable() throws Exception {
+    void trustsOnlyItsOwnKeysAndRefusesASetThatIsUnusable() throws Exception {
         Minter next = new Minter(SigningKey.generate(random));
         assertBad(next.mint(ANA), "no trusted key");
 
-        tokens.replaceKeys(next.jwks());
+        tokens = new JwksTokens(next.jwks());
         assertBad(minter.mint(ANA), "no trusted key");
         for (String unusable : List.of(
                 "",
@@ -67,7 +67,7 @@ class JwksTokensTest {
                 "{\"keys\":[" + next.privateJwk() + "]}",
                 "{\"keys\":[{\"kty\":\"oct\",\"k\":\"AAAA\"}]}",
                 "{\"keys\":[{\"kty\":\"OKP\",\"crv\":\"Ed25519\",\"x\":\"AAAA\"}]}")) {
-            assertThatIllegalArgumentException().isThrownBy(() -> tokens.replaceKeys(unusable));
+            assertThatIllegalArgumentException().isThrownBy(() -> new JwksTokens(unusable));
         }
         assertThat(tokens.verify(next.mint(ANA), NOW_MS)).isEqualTo(ANA);
     }
@@ -94,7 +94,7 @@ class JwksTokensTest {
     @ParameterizedTest
     @ValueSource(strings = {"\"use\":\"enc\"", "\"key_ops\":[\"encrypt\"]", "\"alg\":\"ECDH-ES\""})
     void checksNoTokenWithAKeyThatIsMeantForSomethingElse(String purpose) {
-        tokens.replaceKeys(minter.jwks().replace("\"kty\"", purpose + ",\"kty\""));
+        tokens = new JwksTokens(minter.jwks().replace("\"kty\"", purpose + ",\"kty\""));
 
         assertBad(minter.mint(ANA), "no trusted key");
     }

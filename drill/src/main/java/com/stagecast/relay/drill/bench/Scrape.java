@@ -1,9 +1,16 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.local.LocalCluster;
+
 /** What a node's metrics port answered. */
-record Scrape(String text) {
+public record Scrape(String text) {
+    public static Scrape of(NodeConfig node) {
+        return new Scrape(LocalCluster.probe(node, "/metrics"));
+    }
+
     /** The sum over all labels, which is 0 for a metric that is not there. */
-    double sum(String metric) {
+    public double sum(String metric) {
         return text.lines()
                 .filter(line -> line.startsWith("stagecast_" + metric + "{"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))

@@ -125,7 +125,7 @@ final class Testbed implements AutoCloseable {
     }
 
     Scrape scrape(String node) {
-        return new Scrape(LocalCluster.probe(file.node(node), "/metrics"));
+        return Scrape.of(file.node(node));
     }
 
     @Override

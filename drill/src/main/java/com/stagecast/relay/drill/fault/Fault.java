@@ -77,6 +77,7 @@ public record Fault(
 
     /** In a scenario's words, as in {@code crash broker carrying:match}. */
     public String describe() {
-        return Names.of(kind) + " " + Names.of(target) + " " + Names.of(pick) + (group.isEmpty() ? "" : ":" + group);
+        return Spelling.of(kind) + " " + Spelling.of(target) + " " + Spelling.of(pick)
+                + (group.isEmpty() ? "" : ":" + group);
     }
 }

@@ -31,6 +31,6 @@ public record Status(
     }
 
     public static String key(Role role, String counter) {
-        return Names.of(role) + "." + counter;
+        return Spelling.of(role) + "." + counter;
     }
 }

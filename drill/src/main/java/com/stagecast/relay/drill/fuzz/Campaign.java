@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public final class Campaign {
     private static final List<Key> WATCHED = List.of(Key.GAP_MS, Key.REJOIN_S, Key.CONTROL_BACK_S, Key.STALE_SEND_S);
 
-    private final Map<Key, Trial> worst = new EnumMap<>(Key.class);
+    private final Map<Key, SeedRun> worst = new EnumMap<>(Key.class);
     private long schedules;
     private long failed;
     private long faults;
@@ -25,15 +25,15 @@ public final class Campaign {
 
     private Campaign() {}
 
-    /** {@code onFailure} is called for one trial at a time, on any thread. */
+    /** {@code onFailure} is called for one run at a time, on any thread. */
     public static Campaign run(
-            LongFunction<Scenario> scenarios, long firstSeed, long seeds, int threads, Consumer<Trial> onFailure)
+            LongFunction<Scenario> scenarios, long firstSeed, long seeds, int threads, Consumer<SeedRun> onFailure)
             throws InterruptedException {
         Campaign campaign = new Campaign();
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long i = taken.getAndIncrement(); i < seeds; i = taken.getAndIncrement()) {
-                campaign.add(Trial.run(scenarios.apply(firstSeed + i)), onFailure);
+                campaign.add(SeedRun.run(scenarios.apply(firstSeed + i)), onFailure);
             }
         };
         List<Thread> workers = IntStream.range(0, threads)
@@ -57,26 +57,26 @@ public final class Campaign {
         List<String> lines = new ArrayList<>();
         lines.add("%d of %d schedules failed. They had %d faults and %d hand-offs, and %d frames were played."
                 .formatted(failed, schedules, faults, handoffs, deliveries));
-        worst.forEach((key, trial) -> lines.add(
-                "worst %s: %s (seed %d)".formatted(key.word(), Report.show(value(trial, key)), trial.seed())));
+        worst.forEach((key, run) ->
+                lines.add("worst %s: %s (seed %d)".formatted(key.word(), Report.show(value(run, key)), run.seed())));
         return lines;
     }
 
-    private synchronized void add(Trial trial, Consumer<Trial> onFailure) {
+    private synchronized void add(SeedRun run, Consumer<SeedRun> onFailure) {
         schedules++;
-        faults += trial.faults();
-        handoffs += trial.handoffs();
-        deliveries += (long) value(trial, Key.DELIVERIES);
+        faults += run.faults();
+        handoffs += run.handoffs();
+        deliveries += (long) value(run, Key.DELIVERIES);
         WATCHED.stream()
-                .filter(trial.values()::containsKey)
-                .forEach(key -> worst.merge(key, trial, (a, b) -> value(a, key) >= value(b, key) ? a : b));
-        if (!trial.violations().isEmpty()) {
+                .filter(run.values()::containsKey)
+                .forEach(key -> worst.merge(key, run, (a, b) -> value(a, key) >= value(b, key) ? a : b));
+        if (!run.violations().isEmpty()) {
             failed++;
-            onFailure.accept(trial);
+            onFailure.accept(run);
         }
     }
 
-    private static double value(Trial trial, Key key) {
-        return trial.values().getOrDefault(key, 0.0);
+    private static double value(SeedRun run, Key key) {
+        return run.values().getOrDefault(key, 0.0);
     }
 }

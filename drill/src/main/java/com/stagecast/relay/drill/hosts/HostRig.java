@@ -87,12 +87,12 @@ final class HostRig extends RealRig implements Share {
 
     @Override
     public boolean directs() {
-        return plan.seating().director().name().equals(self.name());
+        return plan.allotment().director().name().equals(self.name());
     }
 
     @Override
     public boolean plays(long listener) {
-        return plan.seating().hostOf(listener).name().equals(self.name());
+        return plan.allotment().hostOf(listener).name().equals(self.name());
     }
 
     private Machine steer(Machine device) {

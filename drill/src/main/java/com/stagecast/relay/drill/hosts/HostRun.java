@@ -89,7 +89,7 @@ public final class HostRun implements Premises {
         RealRig.Parts parts = new RealRig.Parts(
                 layout, fleet, dir, apiUrls(layout), plan.scenario().seed());
         try (HostClock clock =
-                        new HostClock(clockOf(self), clockOf(plan.seating().director()), runId(), startMs);
+                        new HostClock(clockOf(self), clockOf(plan.allotment().director()), runId(), startMs);
                 HostRig rig = new HostRig(plan, self, parts, director)) {
             layout.nodes().forEach(fleet::start);
             progress.accept("%s has started its nodes, %.1f s before the start"
@@ -109,7 +109,7 @@ public final class HostRun implements Premises {
         Reading first = clock.best();
         if (first == null) {
             throw new IOException(
-                    "the reference clock on " + plan.seating().director().name()
+                    "the reference clock on " + plan.allotment().director().name()
                             + " does not answer; it must run the same plan with the same start");
         }
         director.setZero(first.zeroNs());

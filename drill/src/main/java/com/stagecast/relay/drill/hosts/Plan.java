@@ -35,7 +35,7 @@ public final class Plan {
     private final Text text;
     private final Scenario scenario;
     private final HostList hosts;
-    private final Seating seating;
+    private final Allotment allotment;
 
     private record Text(String scenario, long seed, String hosts) {}
 
@@ -47,7 +47,8 @@ public final class Plan {
         long added = scenario.events().stream()
                 .filter(event -> event.action() instanceof Event.AddCell)
                 .count();
-        seating = new Seating(hosts, scenario.scale().cells(), scenario.scale().cells() + (int) added);
+        allotment =
+                new Allotment(hosts, scenario.scale().cells(), scenario.scale().cells() + (int) added);
         hosts.outside().forEach(this::checkOutside);
     }
 
@@ -77,8 +78,8 @@ public final class Plan {
         return hosts;
     }
 
-    Seating seating() {
-        return seating;
+    Allotment allotment() {
+        return allotment;
     }
 
     /** Tells one run of this plan from any other run of any plan. */
@@ -95,7 +96,7 @@ public final class Plan {
     Layout layout(Function<Host, Address> ip) {
         Map<String, Integer> placed = new HashMap<>();
         return new Layout(scenario.scale(), (role, cell, rank, region) -> {
-            Host host = seating.hostOf(role, cell, rank);
+            Host host = allotment.hostOf(role, cell, rank);
             int port = hosts.firstPort() + NodeConfig.PORTS * placed.merge(host.name(), 1, Integer::sum);
             return new Layout.Site(
                     host.name(),
@@ -130,7 +131,7 @@ public final class Plan {
                                         .mapToLong(RoomGroup::listeners)
                                         .sum()
                                 + arrivals)
-                .mapToObj(listener -> seating.hostOf(listener).name())
+                .mapToObj(listener -> allotment.hostOf(listener).name())
                 .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
     }
 
@@ -147,7 +148,7 @@ public final class Plan {
             if (listeners.containsKey(host.name())) {
                 duties.add(listeners.get(host.name()) + " listeners");
             }
-            if (host.equals(seating.director())) {
+            if (host.equals(allotment.director())) {
                 duties.add("the speakers and the reference clock");
             }
             lines.add(host.name() + ": " + (duties.isEmpty() ? "nothing" : String.join(", ", duties)));
@@ -167,7 +168,7 @@ public final class Plan {
                 || scenario.faults().get(number - 1).fault().target() == Fault.Target.SPEAKER) {
             throw new IllegalArgumentException("the scenario's fault " + number + " is not a fault of a server");
         }
-        if (hosts.host(name).takes(HostList.Duty.LISTENERS) || hosts.host(name).equals(seating.director())) {
+        if (hosts.host(name).takes(HostList.Duty.LISTENERS) || hosts.host(name).equals(allotment.director())) {
             throw new IllegalArgumentException(
                     name + " is to fail from outside, so it cannot take listeners or speakers");
         }

@@ -68,7 +68,7 @@ final class Chair {
             return;
         }
         inStudio(Studio::connect);
-        control.grant(room.name(), Voice.nameOf(holder), this::onSettled);
+        control.grant(room.name(), Talker.nameOf(holder), this::onSettled);
         if (stage.ends(room)) {
             // Its listeners are judged up to its end, so the frames on their way to them must get there.
             stage.at(room.closesNs() + Script.SLOT_NS, () -> {
@@ -111,7 +111,7 @@ final class Chair {
         }
         long nowNs = stage.nowNs();
         inStudio(_ -> studio.onRequested(nowNs));
-        control.grant(room.name(), Voice.nameOf(speaker % speakers), answer -> {
+        control.grant(room.name(), Talker.nameOf(speaker % speakers), answer -> {
             if (alone) {
                 onSettled(answer);
             } else if (--awaited == 0 && !ended) {
@@ -122,7 +122,7 @@ final class Chair {
 
     private void onSettled(@Nullable Room answer) {
         for (int i = 0; answer != null && i < speakers; i++) {
-            holder = answer.floor().speaker().equals(Voice.nameOf(i)) ? i : holder;
+            holder = answer.floor().speaker().equals(Talker.nameOf(i)) ? i : holder;
         }
         int next = holder;
         long grant = answer == null ? 0 : answer.floor().grant();

@@ -20,14 +20,14 @@ final class Crowd {
     private final Stage stage;
     private final List<Crew> crews;
     private final Audit audit;
-    private final Canaries canaries;
+    private final Scouts scouts;
     private int dealt;
 
-    Crowd(Stage stage, List<Crew> crews, Audit audit, Canaries canaries) {
+    Crowd(Stage stage, List<Crew> crews, Audit audit, Scouts scouts) {
         this.stage = stage;
         this.crews = Crew.forAudiences(crews);
         this.audit = audit;
-        this.canaries = canaries;
+        this.scouts = scouts;
     }
 
     void start() {
@@ -104,7 +104,7 @@ final class Crowd {
         stage.cells.add(cell);
         note(index, event, cell + " is added");
         if (stage.rig.share().directs()) {
-            canaries.untilHeard(cell, heardNs -> stage.tally.servingNsByEvent.put(index, heardNs - event.atNs()));
+            scouts.untilHeard(cell, heardNs -> stage.tally.servingNsByEvent.put(index, heardNs - event.atNs()));
         }
     }
 

@@ -24,16 +24,16 @@ final class Faults {
 
     private final Stage stage;
     private final Rooms rooms;
-    private final Probe probe;
-    private final Canaries canaries;
+    private final WriteProbe probe;
+    private final Scouts scouts;
     private final Consumer<String> progress;
     private final Map<Incident, Long> awaitingWriteSinceNs = new LinkedHashMap<>();
 
-    Faults(Stage stage, Rooms rooms, Probe probe, Canaries canaries, Consumer<String> progress) {
+    Faults(Stage stage, Rooms rooms, WriteProbe probe, Scouts scouts, Consumer<String> progress) {
         this.stage = stage;
         this.rooms = rooms;
         this.probe = probe;
-        this.canaries = canaries;
+        this.scouts = scouts;
         this.progress = progress;
     }
 
@@ -99,7 +99,7 @@ final class Faults {
 
     private Injection hitSpeaker(TimedFault timed) {
         Fault fault = timed.fault();
-        if (Voice.FAULTS.contains(fault.kind())) {
+        if (Talker.FAULTS.contains(fault.kind())) {
             rooms.chair(fault.group()).ifPresent(chair -> chair.inStudio(studio -> studio.inject(fault)));
         } else {
             troubles.add(timed.describe() + " needs a server: a speaker cannot have that fault");
@@ -123,7 +123,7 @@ final class Faults {
                         node.has(Role.DIRECTORY) && !injection.failedCells().contains(node.cell()))
                 .map(Node::cell)
                 .distinct()
-                .forEach(cell -> canaries.untilSeated(cell, atNs -> measure("the directory of " + cell, fromNs, atNs)));
+                .forEach(cell -> scouts.untilSeated(cell, atNs -> measure("the directory of " + cell, fromNs, atNs)));
     }
 
     private void onWritten(Incident incident) {

@@ -32,8 +32,8 @@ public final class Player {
     private final List<Crew> crews;
     private final ControlClient control;
     private final Audit audit;
-    private final Canaries canaries;
-    private final Probe probe;
+    private final Scouts scouts;
+    private final WriteProbe probe;
     private final Rooms rooms;
     private final Crowd crowd;
     private final Faults faults;
@@ -48,11 +48,11 @@ public final class Player {
         crews = rig.shards().stream().map(shard -> new Crew(shared, shard)).toList();
         control = new ControlClient(stage);
         audit = new Audit(stage);
-        canaries = new Canaries(stage, crews.getLast());
-        probe = new Probe(stage, control);
+        scouts = new Scouts(stage, crews.getLast());
+        probe = new WriteProbe(stage, control);
         rooms = new Rooms(stage, control, crews);
-        crowd = new Crowd(stage, crews, audit, canaries);
-        faults = new Faults(stage, rooms, probe, canaries, progress);
+        crowd = new Crowd(stage, crews, audit, scouts);
+        faults = new Faults(stage, rooms, probe, scouts, progress);
     }
 
     public static HostRecord play(Scenario scenario, Rig rig) {
@@ -101,7 +101,7 @@ public final class Player {
         runUntil(runNs);
         Map<String, Usage> after = stage.rig.usage();
         stage.tally.measure(Key.STALE_SEND_S, stage.rig.staleSendNs() / 1e9, 0, "");
-        canaries.finish();
+        scouts.finish();
         faults.finish();
         settle();
         return record(before, after);

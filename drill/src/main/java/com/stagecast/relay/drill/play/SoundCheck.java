@@ -51,7 +51,7 @@ final class SoundCheck {
         List<Crew> crews =
                 stage.rig.shards().stream().map(shard -> new Crew(stage, shard)).toList();
         new Rooms(stage, new ControlClient(stage), crews).start();
-        new Crowd(stage, crews, new Audit(stage), new Canaries(stage, crews.getLast())).start();
+        new Crowd(stage, crews, new Audit(stage), new Scouts(stage, crews.getLast())).start();
         crews.forEach(crew -> crew.start((tally, _) -> carryOver(tally, stage, show)));
         show.at(0, () -> carryOver(stage.tally, stage, show));
     }

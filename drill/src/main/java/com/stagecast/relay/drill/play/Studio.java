@@ -26,9 +26,9 @@ final class Studio {
     private final Crew crew;
     private final RoomPlan room;
     private final RandomGenerator random;
-    private final List<Voice> voices = new ArrayList<>();
+    private final List<Talker> talkers = new ArrayList<>();
     private final Runnable nextSlot = this::speak;
-    private Voice holder;
+    private Talker holder;
     private long grant;
     private int slot;
     private int owedSoFar;
@@ -42,9 +42,9 @@ final class Studio {
         this.room = room;
         random = crew.stage.scenario.seeds().stream("studio", room.number());
         for (int i = 0; i < speakers; i++) {
-            voices.add(new Voice(crew, room, i, random, onFloor));
+            talkers.add(new Talker(crew, room, i, random, onFloor));
         }
-        holder = voices.getFirst();
+        holder = talkers.getFirst();
         holder.mustTalkBy(room.opensNs());
     }
 
@@ -55,14 +55,14 @@ final class Studio {
     }
 
     void connect() {
-        voices.forEach(Voice::connect);
+        talkers.forEach(Talker::connect);
     }
 
     /** Stops owing frames, and runs a task once the last owed one has had time to reach the brokers. */
     void windDown(long keepsSendingNs, Runnable then) {
         recordHandoff();
         changing = true;
-        Voice leaving = holder;
+        Talker leaving = holder;
         crew.at(crew.stage.nowNs() + leaving.uplinkNs(), () -> {
             leaving.yieldFloor(keepsSendingNs);
             then.run();
@@ -75,7 +75,7 @@ final class Studio {
 
     /** The API has acknowledged who holds the floor. */
     void expect(int speaker, long acknowledgedGrant) {
-        holder = voices.get(speaker);
+        holder = talkers.get(speaker);
         grant = acknowledgedGrant;
         if (changing) {
             holder.takeFloor();
@@ -95,7 +95,7 @@ final class Studio {
             noteOffAir(false, crew.stage.nowNs());
             crew.studios.remove(this);
             if (crew.stage.ends(room)) {
-                voices.forEach(Voice::close);
+                talkers.forEach(Talker::close);
             }
         }
     }
@@ -111,21 +111,21 @@ final class Studio {
         boolean owed = onAir && isSpeech(holder);
         owedSoFar += owed ? 1 : 0;
         Talk talk = room.group().talk();
-        for (Voice voice : voices) {
-            long under = voice.talksUnder(captureNs);
-            if (under != 0 && isSpeech(voice)) {
+        for (Talker talker : talkers) {
+            long under = talker.talksUnder(captureNs);
+            if (under != 0 && isSpeech(talker)) {
                 int length = (int) talk.frameBytes().next(random);
-                boolean isOwed = owed && voice.equals(holder);
-                voice.send(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), under, captureNs);
+                boolean isOwed = owed && talker.equals(holder);
+                talker.send(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), under, captureNs);
             } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
-                voice.send(Stamp.dtx(script, under, slot), under, captureNs);
+                talker.send(Stamp.dtx(script, under, slot), under, captureNs);
             }
         }
         crew.at(script.captureNs(++slot), nextSlot);
     }
 
-    private boolean isSpeech(Voice voice) {
-        return room.script().isSpeech(slot) || voice.framesUnderGrant() < OPENING_SLOTS;
+    private boolean isSpeech(Talker talker) {
+        return room.script().isSpeech(slot) || talker.framesUnderGrant() < OPENING_SLOTS;
     }
 
     private void noteOffAir(boolean offAir, long atNs) {

@@ -3,12 +3,12 @@ package com.stagecast.relay.drill.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.stagecast.relay.drill.fault.Spelling;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.scenario.Key;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.Locale;
 import java.util.Map;
 
 /** A report as one JSON object, with every key at its top level. One that was not measured is null. */
@@ -22,7 +22,7 @@ final class Json {
         json.put("name", report.scenario().name());
         json.put("about", report.scenario().about());
         json.put("seed", report.scenario().seed());
-        json.put("verdict", report.verdict().name().toLowerCase(Locale.ROOT));
+        json.put("verdict", Spelling.of(report.verdict()));
         report.problems().forEach(json.putArray("problems")::add);
         for (Key key : Key.values()) {
             put(json, key.word(), report.value(key));

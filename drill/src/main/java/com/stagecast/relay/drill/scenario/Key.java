@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.drill.fault.Spelling;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -46,7 +47,7 @@ public enum Key {
 
     /** The key as it is written in scenarios and reports. */
     public String word() {
-        return Table.word(this);
+        return Spelling.of(this);
     }
 
     /** Whether it counts violations of a promise that holds whatever fails. */

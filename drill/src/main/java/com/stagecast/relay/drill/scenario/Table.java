@@ -2,10 +2,10 @@ package com.stagecast.relay.drill.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.stagecast.relay.drill.fault.Spelling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -132,12 +132,12 @@ public final class Table {
     }
 
     <E extends Enum<E>> E choice(String key, E fallback) {
-        return choice(key, text(key, word(fallback)), fallback.getDeclaringClass());
+        return choice(key, text(key, Spelling.of(fallback)), fallback.getDeclaringClass());
     }
 
     public <E extends Enum<E>> E choice(String key, String written, Class<E> type) {
         List<String> words =
-                Arrays.stream(type.getEnumConstants()).map(Table::word).toList();
+                Arrays.stream(type.getEnumConstants()).map(Spelling::of).toList();
         if (!words.contains(written)) {
             throw bad(key, "must be one of " + String.join(", ", words) + ", not \"" + written + "\"");
         }
@@ -149,10 +149,6 @@ public final class Table {
             throw bad(key, "must be a number from " + plain(min) + " to " + plain(max) + ", not " + value);
         }
         return value.asDouble();
-    }
-
-    public static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private Draw logNormal(double min, double max) {

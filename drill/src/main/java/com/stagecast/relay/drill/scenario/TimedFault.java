@@ -4,6 +4,7 @@ import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Fault.Pick;
 import com.stagecast.relay.drill.fault.Fault.Target;
+import com.stagecast.relay.drill.fault.Spelling;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,8 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
 
     /** As in {@code pause broker (carrying:match)}. */
     public String describe() {
-        String pick = Table.word(fault.pick()) + (fault.group().isEmpty() ? "" : ":" + fault.group());
-        return "%s %s (%s)".formatted(Table.word(fault.kind()), Table.word(fault.target()), pick);
+        String pick = Spelling.of(fault.pick()) + (fault.group().isEmpty() ? "" : ":" + fault.group());
+        return "%s %s (%s)".formatted(Spelling.of(fault.kind()), Spelling.of(fault.target()), pick);
     }
 
     static List<TimedFault> read(Table in, long runNs, List<RoomGroup> groups, RandomGenerator random) {

@@ -18,18 +18,18 @@ class RandomSchedulesTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyPromiseHoldsWithinItsAssumptions(long seed) {
-        assertHeld(Trial.run(scenario(seed, false)));
+        assertHeld(SeedRun.run(scenario(seed, false)));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void nothingWrongIsPlayedOrLostWhenFaultsPileUp(long seed) {
-        assertHeld(Trial.run(scenario(seed, true)));
+        assertHeld(SeedRun.run(scenario(seed, true)));
     }
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(Trial.run(scenario(99, true))).isEqualTo(Trial.run(scenario(99, true)));
+        assertThat(SeedRun.run(scenario(99, true))).isEqualTo(SeedRun.run(scenario(99, true)));
     }
 
     @Test
@@ -39,10 +39,10 @@ class RandomSchedulesTest {
         }
     }
 
-    private static void assertHeld(Trial trial) {
-        assertThat(trial.violations()).as("seed %d", trial.seed()).isEmpty();
-        assertThat(trial.faults()).isPositive();
-        assertThat(trial.values().get(Key.DELIVERIES)).isGreaterThan(500);
+    private static void assertHeld(SeedRun run) {
+        assertThat(run.violations()).as("seed %d", run.seed()).isEmpty();
+        assertThat(run.faults()).isPositive();
+        assertThat(run.values().get(Key.DELIVERIES)).isGreaterThan(500);
     }
 
     private static Scenario scenario(long seed, boolean harsh) {

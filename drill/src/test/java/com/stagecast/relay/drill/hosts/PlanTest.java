@@ -66,7 +66,7 @@ class PlanTest {
             Map<String, String> cellOfHost =
                     nodes(plan).stream().collect(Collectors.toMap(Node::machine, Node::cell, (cell, _) -> cell));
             for (long listener = 0; listener < 2000; listener++) {
-                String cell = cellOfHost.get(plan.seating().hostOf(listener).name());
+                String cell = cellOfHost.get(plan.allotment().hostOf(listener).name());
                 assertThat(("cell-" + (listener % 6 + 1)).equals(cell)).isEqualTo(local);
             }
         }

@@ -31,7 +31,7 @@ final class Standby {
     private final SendQueue queue;
     private final int capacity;
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<SpareCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<StandbyCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, Long> beatNsByOwner = new HashMap<>();
     private long lookedNs;
 
@@ -65,7 +65,7 @@ final class Standby {
         }
         if (nowNs - lookedNs >= LOOK_INTERVAL_NS) {
             // Silence counts only up to the last look: the socket has been read since, so a stall of ours is no alarm.
-            for (SpareCohort cohort : List.copyOf(cohorts.values())) {
+            for (StandbyCohort cohort : List.copyOf(cohorts.values())) {
                 cohort.tend(lookedNs - beatNsByOwner.getOrDefault(cohort.owner.node(), lookedNs), nowNs);
             }
             lookedNs = nowNs;
@@ -73,7 +73,7 @@ final class Standby {
         return lookedNs + LOOK_INTERVAL_NS;
     }
 
-    void remove(Ward ward, SpareCohort cohort) {
+    void remove(Ward ward, StandbyCohort cohort) {
         wards.remove(ward.id());
         env.counters().get("whep_standing_by").set(wards.size());
         cohort.wards.remove(ward);
@@ -87,12 +87,12 @@ final class Standby {
     }
 
     private boolean expect(Link owner, long cohortId, long room, IceCredentials credentials) {
-        SpareCohort cohort = cohorts.get(cohortId);
+        StandbyCohort cohort = cohorts.get(cohortId);
         if (wards.size() >= capacity || (cohort != null && cohort.isTakenForGood())) {
             return false;
         }
         if (cohort == null) {
-            cohort = new SpareCohort(env, voice, queue, owner, cohortId, room);
+            cohort = new StandbyCohort(env, voice, queue, owner, cohortId, room);
             cohorts.put(cohortId, cohort);
             beatNsByOwner.putIfAbsent(owner.node(), env.nowNs());
         }
@@ -106,7 +106,7 @@ final class Standby {
     private void onBeat(Link from, Reader in) {
         beatNsByOwner.replace(from.node(), env.nowNs());
         while (in.remaining() > 0) {
-            SpareCohort cohort = cohorts.get(in.u64());
+            StandbyCohort cohort = cohorts.get(in.u64());
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
             if (cohort != null) {
                 cohort.onMark(mark);

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** Another server's player, on its standby. */
 final class Ward implements Connection.Events, LocalListeners.Events {
     private final Standby standby;
-    private final SpareCohort cohort;
+    private final StandbyCohort cohort;
     private final Connection connection;
     private @Nullable Track track;
     private byte[] pass = new byte[0];
     private LocalListeners.@Nullable Handle seat;
     private boolean ended;
 
-    Ward(Standby standby, SpareCohort cohort, IceCredentials credentials) {
+    Ward(Standby standby, StandbyCohort cohort, IceCredentials credentials) {
         this.standby = standby;
         this.cohort = cohort;
         connection = standby.port.share(credentials, this);

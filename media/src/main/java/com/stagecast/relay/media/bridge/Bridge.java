@@ -24,7 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cell's door for one lane. It pulls one copy of each room that the cell's voice servers want from that room's broker,
+ * A cell's way in for one lane. It pulls one copy of each room that the cell's voice servers want from that room's broker,
  * and votes on the brokers' leases. It stores nothing, so a restarted bridge refills itself from its subscribers.
  */
 public final class Bridge implements Machine {

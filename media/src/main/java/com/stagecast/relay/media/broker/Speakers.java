@@ -3,8 +3,8 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
-import com.stagecast.relay.core.catalog.Eviction;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
@@ -207,8 +207,8 @@ final class Speakers implements Guests {
         Entry entry = change.entry();
         if (entry instanceof Room room) {
             inform(room.id());
-        } else if (entry instanceof Eviction eviction) {
-            inform(eviction.room());
+        } else if (entry instanceof RemovedParticipant removed) {
+            inform(removed.room());
         } else if (entry == null || entry instanceof Slot) {
             new ArrayList<>(bySession.values()).forEach(this::inform);
         }
@@ -251,8 +251,7 @@ final class Speakers implements Guests {
     }
 
     private boolean isRemoved(long room, Claims claims) {
-        Eviction eviction = catalog.eviction(room, claims.participant());
-        return eviction != null && claims.issuedAtMs() <= eviction.atMs();
+        return catalog.isRemoved(room, claims.participant(), claims.issuedAtMs());
     }
 
     /** The holder's sequences are kept however long they stay away, for they return under the same grant. */

@@ -8,7 +8,7 @@ import com.stagecast.relay.protocol.wire.Writer;
  * Who was admitted to which room. It is what a ticket holds, so any server of the cell can seat its bearer unaided.
  *
  * @param generation of the assignment that the directory committed, or 0 until it has
- * @param issuedAtMs of the token that was shown, which an eviction is compared with
+ * @param issuedAtMs of the token that was shown, which the time of a removal is compared with
  */
 record Pass(long room, String participant, long generation, long issuedAtMs) {
     Pass committedAs(long newGeneration) {

@@ -2,7 +2,6 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
-import com.stagecast.relay.core.catalog.Eviction;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -41,7 +40,7 @@ final class Rules {
         Room room = catalog.room(pass.room());
         if (room == null) {
             return pass.room() > catalog.version() ? Reason.UNAVAILABLE : Reason.ROOM_ENDED;
-        } else if (isEvicted(pass)) {
+        } else if (isRemoved(pass)) {
             return Reason.REMOVED;
         } else if (!room.allows(seed.cell())) {
             return Reason.WRONG_SERVER;
@@ -49,9 +48,8 @@ final class Rules {
         return drainByMs() != 0 ? Reason.DRAINING : null;
     }
 
-    boolean isEvicted(Pass pass) {
-        Eviction eviction = catalog.eviction(pass.room(), pass.participant());
-        return eviction != null && pass.issuedAtMs() <= eviction.atMs();
+    boolean isRemoved(Pass pass) {
+        return catalog.isRemoved(pass.room(), pass.participant(), pass.issuedAtMs());
     }
 
     private long cellDrainByMs() {

@@ -1,6 +1,6 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.core.catalog.Eviction;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -34,7 +34,7 @@ final class Seats {
     private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
     private int leftInRound;
     private int stepsLeft;
-    private int roundsToCheckEvictions;
+    private int roundsToCheckRemovals;
 
     Seats(Env env, Audiences audiences, Roster roster, Rules rules) {
         this.env = env;
@@ -117,11 +117,11 @@ final class Seats {
 
     void onChange(CatalogFeed.Change change) {
         if (change.entry() == null) {
-            roundsToCheckEvictions = 2; // the rest of this round, and a whole one
-        } else if (change.entry() instanceof Eviction eviction) {
-            Audience audience = audiences.find(eviction.room());
-            Seat seat = audience == null ? null : audience.seats.get(eviction.participant());
-            if (seat != null && rules.isEvicted(seat.pass)) {
+            roundsToCheckRemovals = 2; // the rest of this round, and a whole one
+        } else if (change.entry() instanceof RemovedParticipant removed) {
+            Audience audience = audiences.find(removed.room());
+            Seat seat = audience == null ? null : audience.seats.get(removed.participant());
+            if (seat != null && rules.isRemoved(seat.pass)) {
                 close(seat, Reason.REMOVED);
             }
         }
@@ -132,7 +132,7 @@ final class Seats {
         if (stepsLeft == 0) {
             stepsLeft = STEPS_PER_ROUND;
             leftInRound = round.size();
-            roundsToCheckEvictions = Math.max(-1, roundsToCheckEvictions - 1);
+            roundsToCheckRemovals = Math.max(-1, roundsToCheckRemovals - 1);
         }
         int visits = Math.ceilDiv(leftInRound, stepsLeft--);
         leftInRound -= visits;
@@ -160,7 +160,7 @@ final class Seats {
     private void visit(Seat seat, boolean drainIsOver, long nowNs) {
         if (seat.audience.ended) {
             close(seat, Reason.ROOM_ENDED);
-        } else if (roundsToCheckEvictions >= 0 && rules.isEvicted(seat.pass)) {
+        } else if (roundsToCheckRemovals >= 0 && rules.isRemoved(seat.pass)) {
             close(seat, Reason.REMOVED);
         } else if (drainIsOver) {
             close(seat, Reason.DRAINING);

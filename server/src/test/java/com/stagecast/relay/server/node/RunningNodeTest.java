@@ -146,6 +146,12 @@ class RunningNodeTest {
         dir.trustOnlyNewestTokenKey();
         await(() -> !isAccepted(old));
         assertThat(isAccepted(fresh)).isTrue();
+
+        SafeFiles.writePublic(dir.jwksFile(), "{\"keys\":[]}");
+        await(() -> running.stream()
+                .allMatch(node ->
+                        node.counters().get("keys").get("credentials_unusable").value() == 1));
+        assertThat(isAccepted(fresh)).isTrue();
     }
 
     @Test

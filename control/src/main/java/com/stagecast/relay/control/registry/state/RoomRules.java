@@ -7,8 +7,8 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
-import com.stagecast.relay.core.catalog.Eviction;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
@@ -17,10 +17,10 @@ import java.util.List;
 
 /** What each write does to a room. A rule refuses before it publishes anything. */
 final class RoomRules {
-    /** Every node holds the catalog, at about 300 bytes of heap for each room or eviction. */
+    /** Every node holds the catalog, at about 300 bytes of heap for each room or removed participant. */
     static final int MAX_ROOMS = 200_000;
 
-    static final int MAX_EVICTIONS = 200_000;
+    static final int MAX_REMOVED_PARTICIPANTS = 200_000;
 
     private final Catalog catalog;
     private final CatalogFeed feed;
@@ -89,12 +89,14 @@ final class RoomRules {
 
     Room removeParticipant(String name, String participant, long atMs) {
         Room room = require(name);
-        Eviction earlier = catalog.eviction(room.id(), participant);
-        if (earlier == null && catalog.evictionCount() >= MAX_EVICTIONS) {
+        RemovedParticipant earlier = catalog.removedParticipant(room.id(), participant);
+        if (earlier == null && catalog.removedParticipantCount() >= MAX_REMOVED_PARTICIPANTS) {
             throw new RefusedException(
-                    Problem.LIMIT_REACHED, MAX_EVICTIONS + " participants are removed from open rooms already");
+                    Problem.LIMIT_REACHED,
+                    MAX_REMOVED_PARTICIPANTS + " participants are removed from open rooms already");
         }
-        feed.publish(new Eviction(room.id(), participant, earlier == null ? atMs : Math.max(atMs, earlier.atMs())));
+        feed.publish(new RemovedParticipant(
+                room.id(), participant, earlier == null ? atMs : Math.max(atMs, earlier.atMs())));
         announce(Event.Type.PARTICIPANT_REMOVED, room, participant, atMs);
         return room.floor().speaker().equals(participant) ? grant(room, "", true, atMs) : room;
     }

@@ -6,8 +6,8 @@ import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Fleet;
 import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.rig.Layout;
-import com.stagecast.relay.drill.rig.Tally;
 import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.rig.UsageTotals;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.wire.Role;
@@ -55,7 +55,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
 
     /** A node through all of its lives. */
     private static final class Tenant {
-        final Tally tally = new Tally();
+        final UsageTotals totals = new UsageTotals();
         Conditions conditions = Conditions.NONE;
 
         @Nullable
@@ -141,7 +141,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     public void kill(Node node) {
         Tenant tenant = tenants.get(node.name());
         if (tenant != null && tenant.life != null) {
-            tenant.tally.add(tenant.life.usage());
+            tenant.totals.add(tenant.life.usage());
             tenant.life.kill();
             tenant.dying = tenant.life;
             tenant.life = null;
@@ -245,8 +245,8 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     Map<String, Usage> usage() {
         status(nodes(), "");
         Map<String, Usage> usage = new TreeMap<>();
-        tenants.forEach((name, tenant) ->
-                usage.put(name, tenant.tally.with(tenant.life == null ? new Usage(Map.of(), 0) : tenant.life.usage())));
+        tenants.forEach((name, tenant) -> usage.put(
+                name, tenant.totals.with(tenant.life == null ? new Usage(Map.of(), 0) : tenant.life.usage())));
         return usage;
     }
 

@@ -11,8 +11,8 @@ import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.fault.Status;
-import com.stagecast.relay.drill.rig.Tally;
 import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.rig.UsageTotals;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.voice.VoiceServer;
@@ -34,7 +34,7 @@ public final class SimNode {
     private final List<Node> seeds;
     private final Tokens tokens;
     private final @Nullable SimMember member;
-    private final Tally tally = new Tally();
+    private final UsageTotals totals = new UsageTotals();
     private Conditions conditions = Conditions.NONE;
     private @Nullable Life life;
     private @Nullable Machine machine;
@@ -87,7 +87,7 @@ public final class SimNode {
     }
 
     Usage usage() {
-        return tally.with(new Usage(status("").counters(), 0));
+        return totals.with(new Usage(status("").counters(), 0));
     }
 
     Role role() {
@@ -132,7 +132,7 @@ public final class SimNode {
         if (life == null) {
             return;
         }
-        tally.add(new Usage(status("").counters(), 0));
+        totals.add(new Usage(status("").counters(), 0));
         process().kill();
         life = null;
         machine = null;

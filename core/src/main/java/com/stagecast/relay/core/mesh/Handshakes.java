@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the handshakes that arrive at a role's port, off its thread and within a budget for each kind of caller. */
-final class Doorway {
+final class Handshakes {
     private static final String PURPOSE = "node hello";
     private static final int MAX_OPENING_NODES = 64;
 
@@ -37,7 +37,7 @@ final class Doorway {
     /** A node that has proved who it is, and may dial us. */
     record Arrival(Credential credential, Role role, Session session) {}
 
-    Doorway(NodeContext context, Role role, Consumer<Arrival> onNode) {
+    Handshakes(NodeContext context, Role role, Consumer<Arrival> onNode) {
         this.env = context.env();
         this.keyring = context.keys();
         this.role = role;

@@ -16,11 +16,11 @@ import java.util.Map;
  * @param violations the limits that it broke, or the exception that ended it
  * @param faults how many of its faults found a server to hit
  */
-public record Trial(long seed, List<String> violations, Map<Key, Double> values, long faults, long handoffs) {
-    public static Trial run(Scenario scenario) {
+public record SeedRun(long seed, List<String> violations, Map<Key, Double> values, long faults, long handoffs) {
+    public static SeedRun run(Scenario scenario) {
         try (SimRig rig = new SimRig(scenario.scale(), scenario.seed())) {
             Report report = Judge.judge(scenario, List.of(Player.play(scenario, rig)), 0);
-            return new Trial(
+            return new SeedRun(
                     scenario.seed(),
                     // When faults pile up, some find every candidate down already.
                     report.problems().stream()
@@ -34,7 +34,7 @@ public record Trial(long seed, List<String> violations, Map<Key, Double> values,
         } catch (RuntimeException | AssertionError bug) {
             StackTraceElement[] stack = bug.getStackTrace();
             String where = stack.length == 0 ? "" : " at " + stack[0];
-            return new Trial(scenario.seed(), List.of(bug + where), Map.of(), 0, 0);
+            return new SeedRun(scenario.seed(), List.of(bug + where), Map.of(), 0, 0);
         }
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 
 /** A {@link Cohort} on its standby. */
-final class SpareCohort {
+final class StandbyCohort {
     /** Several reports may be lost before the owner runs out of borrowed indexes. */
     private static final long LEND_STEP = Numbering.LEAD / 8;
 
@@ -35,7 +35,7 @@ final class SpareCohort {
         TAKEN_FOR_GOOD
     }
 
-    SpareCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, long id, long room) {
+    StandbyCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, long id, long room) {
         this.env = env;
         this.voice = voice;
         this.owner = owner;

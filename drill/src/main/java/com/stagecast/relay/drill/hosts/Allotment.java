@@ -1,9 +1,9 @@
 package com.stagecast.relay.drill.hosts;
 
+import com.stagecast.relay.drill.fault.Spelling;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.rig.Layout;
-import com.stagecast.relay.drill.scenario.Table;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * Which host gets which node and which listener. It is a function of the host list and the number of cells, so every
  * host works it out alike. Cells are dealt round the regions, and each takes a block of its region's hosts.
  */
-final class Seating {
+final class Allotment {
     private final HostList list;
     private final int cells;
     private final int firstCells;
@@ -22,13 +22,13 @@ final class Seating {
     private final List<List<Host>> listenerSlotsByCell;
 
     /** {@code cells} counts those that the scenario adds later too. */
-    Seating(HostList list, int firstCells, int cells) {
+    Allotment(HostList list, int firstCells, int cells) {
         this.list = list;
         this.firstCells = firstCells;
         this.cells = cells;
         for (Duty duty : List.of(Duty.CORE, Duty.VOICE, Duty.LISTENERS)) {
             if (list.taking(duty).isEmpty()) {
-                throw new IllegalArgumentException("no host takes \"" + Table.word(duty) + "\"");
+                throw new IllegalArgumentException("no host takes \"" + Spelling.of(duty) + "\"");
             }
         }
         regions = list.taking(Duty.VOICE).stream().map(Host::region).distinct().toList();

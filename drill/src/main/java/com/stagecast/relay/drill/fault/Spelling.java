@@ -3,10 +3,10 @@ package com.stagecast.relay.drill.fault;
 import java.util.Locale;
 
 /** Spells enum constants as scenarios and counters do. */
-final class Names {
-    private Names() {}
+public final class Spelling {
+    private Spelling() {}
 
-    static String of(Enum<?> constant) {
+    public static String of(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 }

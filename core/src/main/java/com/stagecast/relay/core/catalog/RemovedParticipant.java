@@ -4,7 +4,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** A participant who was removed from a room. Tokens issued up to {@code atMs} no longer admit them. */
-public record Eviction(long room, String participant, long atMs) implements Entry {
+public record RemovedParticipant(long room, String participant, long atMs) implements Entry {
     public String key() {
         return key(room, participant);
     }
@@ -17,7 +17,7 @@ public record Eviction(long room, String participant, long atMs) implements Entr
         out.varint(room).text(participant).varint(atMs);
     }
 
-    static Eviction read(Reader in) {
-        return new Eviction(in.varint(), in.text(), in.varint());
+    static RemovedParticipant read(Reader in) {
+        return new RemovedParticipant(in.varint(), in.text(), in.varint());
     }
 }

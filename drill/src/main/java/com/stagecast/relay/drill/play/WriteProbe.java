@@ -9,7 +9,7 @@ import java.util.Queue;
  * Keeps writing to the registry, so that every fault meets writes in flight and has fresh ones to lose. Each write goes
  * to a small room of its own, where no later write can hide its loss. It belongs to the director.
  */
-final class Probe {
+final class WriteProbe {
     private static final long PAUSE_NS = 200 * Timing.MS;
     private static final int ROOMS_KEPT = 30;
 
@@ -18,7 +18,7 @@ final class Probe {
     private final Queue<String> kept = new ArrayDeque<>();
     private int made;
 
-    Probe(Stage stage, ControlClient control) {
+    WriteProbe(Stage stage, ControlClient control) {
         this.stage = stage;
         this.control = control;
     }

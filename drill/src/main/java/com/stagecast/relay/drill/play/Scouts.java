@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** Finds when one cell starts to work, by sending it a fresh listener every so often. It belongs to the director. */
-final class Canaries {
+final class Scouts {
     private static final long EVERY_NS = 250 * Timing.MS;
     private static final long LIFE_NS = 3 * Timing.SECOND;
 
@@ -27,7 +27,7 @@ final class Canaries {
 
     private record Search(int number, String cell, boolean needsAudio, LongConsumer done) {}
 
-    Canaries(Stage stage, Crew crew) {
+    Scouts(Stage stage, Crew crew) {
         this.stage = stage;
         this.crew = crew;
         random = stage.scenario.seeds().stream("canaries", 0);
@@ -56,7 +56,7 @@ final class Canaries {
     private void send(Search search) {
         if (searches.contains(search)) {
             String name = "canary-" + ++sent;
-            crew.soon(() -> fly(search, name));
+            crew.soon(() -> join(search, name));
             stage.at(stage.nowNs() + EVERY_NS, () -> send(search));
         }
     }
@@ -67,7 +67,7 @@ final class Canaries {
         }
     }
 
-    private void fly(Search search, String name) {
+    private void join(Search search, String name) {
         String room = stage.programme.largest("").roomAt(stage.nowNs()).name();
         Device device = crew.open(LinkModel.PERFECT, random, Device.Watcher.NONE);
         ListenerMachine machine = new ListenerMachine(
@@ -75,7 +75,7 @@ final class Canaries {
                 stage.rig.relay(),
                 stage.rig.token(name, room, Claims.Access.LISTENER),
                 ListenerOptions.DEFAULT.preferring(search.cell),
-                new Canary(search));
+                new Scout(search));
         device.run(machine);
         crew.at(stage.nowNs() + LIFE_NS, () -> {
             machine.leave();
@@ -83,11 +83,11 @@ final class Canaries {
         });
     }
 
-    private final class Canary implements ListenerEvents {
+    private final class Scout implements ListenerEvents {
         private final Search search;
         private boolean there;
 
-        Canary(Search search) {
+        Scout(Search search) {
             this.search = search;
         }
 

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A node's counters over all of its lives: totals add up, and a gauge is that of the present life. */
-public final class Tally {
+public final class UsageTotals {
     private final Map<String, Long> earlier = new TreeMap<>();
     private long earlierCpuNs;
 

@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One speaker: the application around the real SDK, and the faults that can befall it. It belongs to its crew. */
-final class Voice implements SpeakerEvents, Device.Watcher {
+final class Talker implements SpeakerEvents, Device.Watcher {
     /** The faults that a speaker can have. */
     static final Set<Fault.Kind> FAULTS = Set.of(
             Fault.Kind.CRASH,
@@ -68,10 +68,10 @@ final class Voice implements SpeakerEvents, Device.Watcher {
     private long excusedUntilNs = Long.MIN_VALUE;
 
     /** A device and the SDK on it. A deaf speaker gets no datagram, so it never learns that it was deposed. */
-    private record Line(Voice voice, Device device, SpeakerMachine sdk) implements Machine {
+    private record Line(Talker talker, Device device, SpeakerMachine sdk) implements Machine {
         @Override
         public void onDatagram(Address from, Reader datagram) {
-            if (voice.nowNs() >= Math.max(voice.deafUntilNs, voice.stubbornUntilNs)) {
+            if (talker.nowNs() >= Math.max(talker.deafUntilNs, talker.stubbornUntilNs)) {
                 sdk.onDatagram(from, datagram);
             }
         }
@@ -82,7 +82,7 @@ final class Voice implements SpeakerEvents, Device.Watcher {
         }
     }
 
-    Voice(Crew crew, RoomPlan room, int index, RandomGenerator random, ObjLongConsumer<String> onFloor) {
+    Talker(Crew crew, RoomPlan room, int index, RandomGenerator random, ObjLongConsumer<String> onFloor) {
         this.crew = crew;
         this.room = room;
         this.index = index;
