@@ -1,0 +1,61 @@
+# The journal
+
+One note for each decision: the problem, what was tried, what it measured, and why one way won. A note's figures and class
+names are those of the commits that it names. [docs/](../docs/) describes the product as it is now.
+
+## The shape
+
+- [What cells and redundant paths teach this design](00-cells-and-redundant-paths.md)
+- [Every role holds the whole catalog](catalog-everywhere.md)
+- [One lane, two, or three](how-many-lanes.md)
+- [Where to merge the lanes, and how long to hold](lane-merge.md)
+- [A frame's age, without a wall clock](age-without-clocks.md)
+- [The choice of cryptography](cryptography.md)
+
+## The floor and the records
+
+- [The barrier, and fast hand-off](barrier.md)
+- [The broker's lease is one second](lease-length.md)
+- [How brokers are chosen, fenced and replaced](replacing-brokers.md)
+- [The disk rule: distrust the disk at every start](disk-rule.md)
+- [Any member answers, from its own log](serving-the-api.md)
+- [The directory: claims under tenures, and batches at two levels](directory.md)
+
+## Finding and keeping a server
+
+- [Doors with hints, in place of a signed cell map over HTTPS](doors.md)
+- [Placement: random by free seats, over as many servers as the room needs](placement.md)
+- [Who notices that a voice server is gone](failover.md)
+- [Repeating frames against resending them](last-mile-loss.md)
+- [When asking for help is the overload](overload-at-the-last-hop.md)
+- [A full network must empty again](a-full-network.md)
+
+## Speed
+
+- [Running state machines on real sockets](real-threads-and-sockets.md)
+- [The send path](send-path.md)
+- [A frame path that allocates nothing, and what a listener weighs](frame-path.md)
+- [Bundling](bundling.md)
+- [Encrypting once for many listeners](encrypting-once.md)
+- [Audio on a core that the JVM also wants](sharing-a-core.md)
+
+## Browsers
+
+- [WHIP, RTP and WebSockets without a second relay](edges.md)
+- [Failover for a player that knows nothing of it](webrtc-failover.md)
+
+## Running it
+
+- [The canary listens to a real room, with a token that its cell makes](canary.md)
+- [Replacing the cluster key under connected clients](replacing-keys.md)
+- [What rehearsing the operator's work found](rehearsing-operations.md)
+- [Reading the code as a hostile client would](hardening.md)
+- [Making a leak show in two hours](soak.md)
+
+## Testing it
+
+- [Judging 60 million frames a second without trusting the relay](the-judge.md)
+- [The simulation, and whether it can find anything](simulation.md)
+- [What a simulated listener costs](simulated-listeners.md)
+- [A drill on many hosts with no conductor](drills-on-hosts.md)
+- [Climbing from one machine to a full cell](climbing-to-a-cell.md)
