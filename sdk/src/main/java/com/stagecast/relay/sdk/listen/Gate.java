@@ -109,7 +109,9 @@ final class Gate {
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
-        jam.onAudio(nowNs - sentNs, nowNs);
+        if (from.pongedNs() != 0 || nowNs - sentNs < Jam.SLOW_NS) {
+            jam.onAudio(nowNs - sentNs, nowNs); // before a pong, a slow handshake makes any audio look slow
+        }
         boolean missedOne = played > 0
                 && head.previous().isAfter(from.seen)
                 && head.previous().isAfter(mark());

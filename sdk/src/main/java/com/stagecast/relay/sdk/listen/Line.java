@@ -29,6 +29,11 @@ final class Line {
     private static final long LOSSY_PING_AGAIN_NS = 220 * Timing.MS;
     private static final long LONGEST_PING_AGAIN_NS = 600 * Timing.MS;
 
+    /** A new seat lapses soon without a ping, and its audio cannot be dated, so these do not wait for a jam. */
+    private static final int FIRST_PINGS = 4;
+
+    private static final long LAST_CHANCE_AGAIN_NS = 120 * Timing.MS;
+
     /** Losing the seat would cost a busy server more than the pings do. */
     private static final long LEASE_AT_RISK_NS = 2 * Timing.SECOND;
 
@@ -75,6 +80,7 @@ final class Line {
     private long helloNs;
     private long repeatAtNs;
     private long pingedNs;
+    private int pings;
     private long heardNs;
     private long pongedNs;
     private long busyUntilNs;
@@ -362,11 +368,14 @@ final class Line {
     void ping(Request.Ping ping, long nowNs) {
         send(ping);
         pingedNs = nowNs;
+        pings = Math.min(pings + 1, FIRST_PINGS);
         unansweredSinceNs = unansweredSinceNs == 0 ? nowNs : unansweredSinceNs;
         // On a lossy link that still brings audio, a burst must not outlast the lease.
         long longestNs = missed > 0 && isPlaying(nowNs) ? LOSSY_PING_AGAIN_NS : LONGEST_PING_AGAIN_NS;
         longestNs = claiming && isSound(nowNs) && nowNs > unansweredSinceNs ? CLAIM_AGAIN_NS : longestNs;
-        boolean spare = isBusy() && nowNs - unansweredSinceNs < LEASE_AT_RISK_NS;
+        boolean atRisk = nowNs - unansweredSinceNs >= LEASE_AT_RISK_NS;
+        longestNs = atRisk && isPlaying(nowNs) ? Math.min(longestNs, LAST_CHANCE_AGAIN_NS) : longestNs;
+        boolean spare = isBusy() && !atRisk;
         pingAtNs = nowNs + (spare ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, longestNs));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }
@@ -384,7 +393,7 @@ final class Line {
     }
 
     private long pingDueNs(long nowNs) {
-        return jam.isOn(nowNs) && pingedNs != 0 ? Math.max(pingAtNs, pingedNs + jam.waitNs(nowNs)) : pingAtNs;
+        return jam.isOn(nowNs) && pings >= FIRST_PINGS ? Math.max(pingAtNs, pingedNs + jam.waitNs(nowNs)) : pingAtNs;
     }
 
     /** Before the hello there is no session, and nothing goes. */

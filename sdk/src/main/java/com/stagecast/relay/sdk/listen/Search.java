@@ -317,7 +317,7 @@ final class Search implements Locator.Events {
     }
 
     private long pauseNs(long atLeastNs) {
-        long jamNs = ticket == null ? 0 : 3 * jam.waitNs(env.nowNs());
+        long jamNs = skipped == null ? 0 : 3 * jam.waitNs(env.nowNs());
         long scatterNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
         return Math.max(atLeastNs, jamNs) + Jitter.below(env, Math.max(scatterNs, jamNs));
     }
