@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
@@ -111,6 +112,20 @@ class JamTest {
         show.run(12_000);
 
         assertThat(sharePlayedOver(2)).isGreaterThan(0.97);
+    }
+
+    @Test
+    void aSlowHandshakeIsNotTakenForAJam() {
+        Phone phone = show.phone(show.token("ann"), ListenerOptions.DEFAULT, 20);
+        int[] hellos = {0};
+        int[] pings = {0};
+        show.loses = (from, _, datagram) -> from.equals(phone.process.address())
+                && ((datagram[0] == Datagram.HELLO && hellos[0]++ < 3)
+                        || (datagram[0] == Datagram.SEALED && pings[0]++ < 3));
+
+        show.run(1600);
+
+        assertThat(phone.played).isPositive();
     }
 
     private void fill() {
