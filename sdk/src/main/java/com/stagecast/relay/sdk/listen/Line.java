@@ -29,11 +29,6 @@ final class Line {
     private static final long LOSSY_PING_AGAIN_NS = 220 * Timing.MS;
     private static final long LONGEST_PING_AGAIN_NS = 600 * Timing.MS;
 
-    /** A second turn is not taken up, so in a rush it need not be waited out. A longer one means overload, and is. */
-    private static final long RUSH_TURN_NS = 2 * Timing.SECOND;
-
-    private static final long LOOK_ELSEWHERE_NS = 500 * Timing.MS;
-
     /** A new seat lapses soon without a ping, and its audio cannot be dated, so these do not wait for a jam. */
     private static final int FIRST_PINGS = 4;
 
@@ -272,7 +267,6 @@ final class Line {
                 heardNs = env.nowNs(); // we are seated, and the welcome is worth waiting for
             } else if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
                 long forNs = dialer.busyForNs();
-                forNs = busyAnswers > 0 && forNs <= RUSH_TURN_NS ? Math.min(forNs, LOOK_ELSEWHERE_NS) : forNs;
                 busyUntilNs = env.nowNs() + forNs + Jitter.below(env, forNs / 8);
                 busyAnswers++;
             }
