@@ -61,8 +61,9 @@ directory's leader killed, and with half of the servers replaced.
 | No speculation in the compiler; more hosts | 591 | 3.5, 6.5, over 20 | 191,000 in 2 s. The tail was one server whose own tunnel was full, and whose listeners stayed with it for good |
 | Listeners leave such a server; replacements get the freed hosts | 591 | 2.6, 2.8, 10.7 | Those who started among the dead doors asked them one after another |
 | Doors are asked from all over the list; a full server sends its line elsewhere | 789 | 3.2, 3.6, 9.1 | The first run that was not void. 6,000 were told to wait 5 s, by the rule for overload |
-| A long line is sent elsewhere too (LOSER) | 789 | 3.4, 3.9, 9.7 | Worse: four times the refusals of the run before last, and gaps of 1.4 s |
-ROWLAST
+| A long line is sent elsewhere too (19b2091) | 789 | 3.4, 3.9, 9.7 | Worse: four times the refusals of the run before last, and gaps of 1.4 s |
+| Lines wait their turn again; the rule for overload starts at 30,000; a slow handshake is no jam | 789 | 2.8, 3.3, 5.4 | 95 listeners were late |
+| A second turn is cut to 500 ms (41e3a99) | 789 | 2.6, 3.2, 9.1 | No gain, so it was taken out. The third figure may simply vary this much |
 
 **The compiler.** It compiles only the branches that it has seen taken, and a stampede takes all the others at once. Each one threw away a hot loop, at
 the moment when the loop was most needed. Two flags turn that betting off, for 5 to 10% of the Java code's time. The same run also had more hosts,
@@ -72,9 +73,16 @@ so the gain is not all theirs; the compiler's share of a voice host in the first
 sent their lines to the same few, and each bounce cost eight datagrams of the one thing that was short. Waiting one's turn is better.
 
 **What is left** is the third figure. Twenty servers have seats for 160,000, of which 100,000 are held by sessions that have not yet lapsed,
-and each one's tunnel is full at about 2,000 joins a second. The new servers are JVMs started at that moment, and serve from about the third second. Nine
-tenths are back in 5 s. Not tried: a class cache for a quicker start, and putting off a newcomer's standby until the rush is over, which would save three of
+and each one's tunnel is full at about 2,000 joins a second. The new servers are JVMs started at that moment, and serve from about the third second. At
+least 95% are back in 5 s. Not tried: a class cache for a quicker start, and putting off a newcomer's standby until the rush is over, which would save three of
 its seven round trips and suspend P4 for it meanwhile.
+
+## The final's sequence
+
+At 150,000 a run that was not void failed, and the fault was the new patience for a full network. A join that has waited its turn dates audio by its first
+hello, so until a ping is answered all audio looks late. The SDK took that for a jam and spaced its pings by seconds; on a phone one lost ping then cost the seat.
+We found it by reading, from two listeners' timings. In simulation the old code broke 500 ms in 1 of about 320 runs of 2,000 rejoining phones and the new in none, which is thin evidence;
+`JamTest` has the case itself. The next run, with the same seed and machines, passed.
 
 ## Power cuts
 
