@@ -22,7 +22,7 @@ export class Api {
 
   constructor(
     cluster: Cluster,
-    private readonly token: string,
+    public token: string,
   ) {
     this.agent = new Agent({ keepAlive: true, ca: readFileSync(join(cluster.dir, "ca.pem")) });
     this.ports = cluster.named("registry").map((name) => cluster.port(name) + 2);
@@ -52,10 +52,20 @@ export class Api {
   }
 
   /** A read that is not recorded, and must succeed. */
-  async get<T>(path: string): Promise<T> {
-    const { status, body } = await this.retried("GET", path, "");
-    if (status !== 200) throw new Error(`GET ${path}: ${status} ${JSON.stringify(body)}`);
+  get<T>(path: string): Promise<T> {
+    return this.must("GET", path);
+  }
+
+  /** A call that is not recorded, and must succeed. */
+  async must<T>(method: string, path: string, request?: object): Promise<T> {
+    const { status, body } = await this.retried(method, path, randomUUID(), request);
+    if (status !== 200) throw new Error(`${method} ${path}: ${status} ${JSON.stringify(body)}`);
     return body as T;
+  }
+
+  /** The status of a call that is not recorded. */
+  async status(method: string, path: string, body?: object, key: string = randomUUID()): Promise<number> {
+    return (await this.retried(method, path, key, body)).status;
   }
 
   private async recorded(

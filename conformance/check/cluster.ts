@@ -58,8 +58,13 @@ export class Cluster {
     });
     await mkdir(join(this.dir, "logs"), { recursive: true });
     await writeFile(join(this.dir, "cluster.toml"), `${tables.join("\n\n")}\n`);
-    await promisify(execFile)(LAUNCHER, ["keys", "issue", "--dir", this.dir]);
+    await this.keys(["issue"]);
     await this.start(this.nodes.map((node) => node.name));
+  }
+
+  /** Runs `stagecast keys` on the cluster's folder, or on a copy. */
+  async keys(args: string[], dir = this.dir): Promise<void> {
+    await promisify(execFile)(LAUNCHER, ["keys", ...args, "--dir", dir]);
   }
 
   get relay(): Relay {
@@ -128,7 +133,15 @@ export class Cluster {
 
   /** Whether a node's metric of this name is 1. */
   async flag(name: string, metric: string): Promise<boolean> {
-    return new RegExp(`^\\w*${metric}(\\{.*\\})? 1(\\.0)?$`, "m").test((await this.get(name, "metrics")) ?? "");
+    return (await this.values(name, metric)).includes(1);
+  }
+
+  /** A node's values of a metric, one for each set of labels. */
+  async values(name: string, metric: string): Promise<number[]> {
+    const lines = ((await this.get(name, "metrics")) ?? "").matchAll(
+      new RegExp(`^\\w*${metric}(?:\\{.*\\})? (\\S+)$`, "gm"),
+    );
+    return [...lines].map(([, value]) => Number(value));
   }
 
   stop(): void {

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Api } from "./api.js";
 import { type Cluster, type NodeSpec, until } from "./cluster.js";
 import type { Random } from "./random.js";
+import type { Show } from "./show.js";
 
 export const CELLS = ["cell-1", "cell-2", "cell-3"];
 const LANES = ["a", "b"] as const;
@@ -30,19 +31,21 @@ export const NODES: NodeSpec[] = [
 export interface Stage {
   cluster: Cluster;
   api: Api;
+  show: Show;
   room: string;
   random: Random;
   handOff(): Promise<unknown>;
 }
 
-type Target = (stage: Stage) => Promise<string[]> | string[];
-type Action = (stage: Stage, nodes: string[]) => Promise<void>;
+export type Target = (stage: Stage) => Promise<string[]> | string[];
+export type Action = (stage: Stage, nodes: string[]) => Promise<void>;
 
-interface Plan {
+export interface Plan {
   name: string;
   target: Target;
   action: Action;
   beyondPromise?: boolean;
+  unheard?: boolean;
 }
 
 export const controlNodes = (cluster: Cluster): string[] => [
@@ -77,12 +80,12 @@ async function serverInUse({ cluster, api, random, room }: Stage, cell: string):
   return [servers.find((name) => name === body.server) ?? any];
 }
 
-const broker: Target = async (stage) => [stage.random.pick(await slotHolders(stage))];
-const bridge: Target = ({ cluster, random }) => [random.pick(cluster.named("bridge", "cell-1"))];
-const voice: Target = (stage) => serverInUse(stage, "cell-1");
+export const broker: Target = async (stage) => [stage.random.pick(await slotHolders(stage))];
+export const bridge: Target = ({ cluster, random }) => [random.pick(cluster.named("bridge", "cell-1"))];
+export const voice: Target = (stage) => serverInUse(stage, "cell-1");
 const voiceAndBridge: Target = (stage) => serverInUse(stage, stage.random.pick(CELLS.slice(1)));
-const registryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("registry"));
-const directoryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("directory", "cell-1"));
+export const registryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("registry"));
+export const directoryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("directory", "cell-1"));
 const allControl: Target = ({ cluster }) => controlNodes(cluster);
 const brokerAndLeader: Target = async (stage) => [...(await broker(stage)), ...(await registryLeader(stage))];
 const wholeCell: Target = ({ cluster, random }) => {
@@ -112,7 +115,7 @@ const killAnd =
   };
 
 const erase = (cluster: Cluster, node: string) => rm(dataOf(cluster, node), { recursive: true });
-const kill = killAnd(async () => {});
+export const kill = killAnd(async () => {});
 const wipe = killAnd(erase);
 const rollBack = killAnd(async (cluster, node) => {
   await erase(cluster, node);

@@ -15,10 +15,15 @@ import type { Report } from "./report.js";
 const MAX_AGE_MS = 400;
 const MAX_GAP_MS = 500;
 const MAX_P99_MS = 250;
+const MAX_FIRST_FRAME_MS = 1000;
+const MAX_STALE_MS = 10_000;
+const LEAST_DELIVERED = 0.999;
+const LEAST_DELIVERED_TO_ONE = 0.99;
 /** A speaker learns of its grant from the answer to its next ping. */
 const FIRST_WORD_MS = 200;
 
 const idOf = (frame: { grant: number; sequence: number }) => `${frame.grant}/${frame.sequence}`;
+const grantsOf = ({ calls, room }: Record) => calls.filter((call) => call.room === room && call.kind === "grant");
 
 export function judgeAudio(record: Record, report: Report): void {
   const sent = new Map(record.sent.map((frame) => [idOf(frame), frame]));
@@ -39,14 +44,12 @@ export function judgeAudio(record: Record, report: Report): void {
   }
   judgeGaps(record, report);
   judgeLatency(record, ageMs, report);
+  judgeComingAndGoing(record, report);
+  judgeDelivery(record, report);
 }
 
 function judgeStream(listener: Hearing, sent: Map<string, Sent>, record: Record, report: Report): void {
-  const holders = new Map(
-    record.calls
-      .filter((call) => call.room === record.room && call.kind === "grant")
-      .map((call) => [call.body.floor?.grant, call]),
-  );
+  const holders = new Map(grantsOf(record).map((call) => [call.body.floor?.grant, call]));
   let last: Arrival | undefined;
   for (const arrival of listener.arrivals) {
     const violate = (promise: Parameters<Report["violate"]>[0], what: string) =>
@@ -110,7 +113,7 @@ const stalledMs = (record: Record, span: Span) => record.stalls.reduce((sum, sta
 
 /** When audio is owed: from each acknowledged grant until the next is asked for, but for faults beyond the promise. */
 function owedSpans(record: Record): Span[] {
-  const grants = record.calls.filter((call) => call.room === record.room && call.kind === "grant");
+  const grants = grantsOf(record);
   let spans = grants.flatMap((grant, index) =>
     succeeded(grant)
       ? [{ startMs: grant.endMs + FIRST_WORD_MS, endMs: grants[index + 1]?.startMs ?? Number.MAX_VALUE }]
@@ -141,6 +144,61 @@ function judgeGaps(record: Record, report: Report): void {
       report.violate(gapMs - ownMs > MAX_GAP_MS ? "gap" : "undecided", silence.endMs, what);
     }
   }
+}
+
+const within = (inner: Span, outer: Span) => inner.startMs >= outer.startMs && inner.endMs <= outer.endMs;
+
+function judgeComingAndGoing(record: Record, report: Report): void {
+  const owed = owedSpans(record);
+  for (const listener of record.listeners) {
+    const staleMs = (listener.arrivals.at(-1)?.atMs ?? 0) - listener.endMs;
+    if (staleMs > 0) report.most("audio after a listener fell silent, ms", staleMs);
+    if (staleMs > MAX_STALE_MS)
+      report.violate("stale audio", listener.endMs, `${listener.name} got audio ${Math.round(staleMs)} ms later`);
+    const [join] = listener.joins;
+    if (!join) continue;
+    const wait = { startMs: join.atMs, endMs: join.atMs + MAX_FIRST_FRAME_MS };
+    const heardMs = played(listener)[0]?.atMs ?? Number.MAX_VALUE;
+    // A newcomer has no standby yet, so a fault may cost it a second join.
+    const disturbed = record.faults.some((fault) => !fault.unheard && overlapMs(fault, wait) > 0);
+    if (disturbed || !within(wait, listener) || !owed.some((span) => within(wait, span))) continue;
+    report.count("first frames timed");
+    if (heardMs > wait.endMs) report.violate("first frame", join.atMs, `${listener.name} joined, and did not hear`);
+  }
+}
+
+/** Between faults nearly every frame must be played, and by the SDK every frame of an operation that is unheard. */
+function judgeDelivery(record: Record, report: Report): void {
+  const owed = owedSpans(record);
+  const grants = grantsOf(record);
+  const frames = record.sent.flatMap((frame) => {
+    const life = { startMs: frame.atMs, endMs: frame.atMs + MAX_AGE_MS };
+    const grant = grants.findLast((call) => call.endMs < frame.atMs);
+    if (!owed.some((span) => within(life, span)) || grant?.body.floor?.grant !== frame.grant) return [];
+    return [{ id: idOf(frame), life, fault: record.faults.find((fault) => overlapMs(fault, life) > 0) }];
+  });
+  let [allDue, allMissed] = [0, 0];
+  for (const listener of record.listeners.filter(({ kind }) => kind !== "visitor")) {
+    const plays = played(listener);
+    const ids = new Set(plays.map(idOf));
+    const hearing = { startMs: plays[0]?.atMs ?? Number.MAX_VALUE, endMs: listener.endMs };
+    const due = frames.filter(({ life }) => within(life, hearing));
+    const lost = due.filter(({ id }) => !ids.has(id));
+    for (const { id, life, fault } of lost) {
+      if (fault?.unheard && listener.kind === "sdk")
+        report.violate("delivery", life.endMs, `${listener.name} lost ${id}`);
+    }
+    const healthy = due.filter(({ fault }) => !fault).length;
+    const missed = lost.filter(({ fault }) => !fault).length;
+    if (missed > healthy * (1 - LEAST_DELIVERED_TO_ONE))
+      report.violate("delivery", 0, `${listener.name} missed ${missed} of ${healthy} frames between faults`);
+    allDue += healthy;
+    allMissed += missed;
+  }
+  report.count("frames due between faults", allDue);
+  report.count("frames missed between faults", allMissed);
+  if (allMissed > allDue * (1 - LEAST_DELIVERED))
+    report.violate("delivery", 0, `${allMissed} of ${allDue} frames were missed between faults`);
 }
 
 function judgeLatency(record: Record, ageMs: (arrival: Arrival) => number, report: Report): void {

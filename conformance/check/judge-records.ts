@@ -24,6 +24,15 @@ export function judgeRecords(record: Record, report: Report): void {
   for (const calls of groupBy(aboutRooms, (call) => call.room).values()) judgeRoom(calls, report);
   judgeAssignments(record, report);
   judgeFinalState(record, report);
+  const known = new Set(record.listeners.map(({ name }) => name));
+  report.count("names seen in lists and presence", record.named.length);
+  for (const name of record.named.filter((name) => !known.has(name)))
+    report.violate("whole join", Number.MAX_VALUE, `${JSON.stringify(name)} was shown, and never joined`);
+  for (const { atMs, what, got, documented } of record.findings) {
+    report.count("answers held against the documents");
+    if (!isDeepStrictEqual(got, documented))
+      report.violate("as documented", atMs, `${what}: ${JSON.stringify(got)}, not ${JSON.stringify(documented)}`);
+  }
 }
 
 /** Each answer must show all that any earlier answer showed. */

@@ -66,6 +66,16 @@ export interface Fault extends Span {
   nodes: string[];
   /** More is lost than the limit on gaps covers. */
   beyondPromise: boolean;
+  /** The documents say that it costs the SDK's listeners no frame. */
+  unheard: boolean;
+}
+
+/** An answer to a single question, beside the one that the documents give. */
+export interface Finding {
+  atMs: number;
+  what: string;
+  got: unknown;
+  documented: unknown;
 }
 
 export interface RoomEvent {
@@ -84,6 +94,9 @@ export interface Record {
   stalls: Span[];
   /** Nodes that ended by themselves, and waits that never ended. */
   mishaps: string[];
+  /** Everybody whom a list of listeners or a presence event has named. */
+  named: string[];
+  findings: Finding[];
   /** What the API showed once all had settled. */
   final?: { listed: string[]; count: number; events: RoomEvent[] };
 }

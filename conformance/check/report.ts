@@ -16,6 +16,10 @@ export type Promised =
   | "broker fence"
   | "latency"
   | "whole join"
+  | "first frame"
+  | "delivery"
+  | "stale audio"
+  | "as documented"
   | "recovery"
   | "undecided";
 
@@ -43,6 +47,10 @@ export class Report {
 
   count(name: string, more = 1): void {
     this.counts.set(name, (this.counts.get(name) ?? 0) + more);
+  }
+
+  most(name: string, value: number): void {
+    this.counts.set(name, Math.max(this.counts.get(name) ?? 0, Math.round(value)));
   }
 
   gap(silence: Span, kind: Hearing["kind"], gapMs: number): void {

@@ -16,11 +16,16 @@ const BETWEEN_FAULTS_MS = 2500;
 /** docs/cells.md: counts are right within 10 s. */
 const SETTLE_MS = 10_000;
 
+interface Named {
+  participant: string;
+}
+
 class Run {
   private readonly show: Show;
   private readonly rooms: string[] = [ROOM];
   private readonly visits: Promise<void>[] = [];
   private holder = "";
+  private cursor = "";
   private busy = true;
 
   constructor(
@@ -43,6 +48,7 @@ class Run {
           this.api.find(ROOM, random.pick(record.listeners.slice(random.pick([0, -10]))).name),
         ),
         this.repeat("visitors", 400, (random) => this.visits.push(this.visit(random))),
+        this.repeat("roster", 1000, () => this.noteNames()),
       ];
       await sleep(HEALTHY_MS);
       await this.injectFaults();
@@ -105,13 +111,28 @@ class Run {
     this.show.removeListener(hearing, politely);
   }
 
+  /** Each cell's canary listens to the room too, and must never show. */
+  private async noteNames(): Promise<void> {
+    const query = `cursor=${encodeURIComponent(this.cursor)}`;
+    const presence = await this.api.get<{ events: Named[]; cursor: string }>(`${roomPath(ROOM)}/presence?${query}`);
+    this.cursor = presence.cursor;
+    const { record } = this.show;
+    const names = presence.events.map(({ participant }) => participant);
+    record.named = [...new Set([...record.named, ...names, ...(await this.listed())])];
+  }
+
+  private async listed(): Promise<string[]> {
+    const page = await this.api.get<{ listeners: Named[] }>(`${roomPath(ROOM)}/listeners?limit=200`);
+    return page.listeners.map(({ participant }) => participant);
+  }
+
   private async injectFaults(): Promise<void> {
     const { cluster, api } = this;
     const random = new Random(`${this.seed} faults`);
-    const stage: Stage = { cluster, api, room: ROOM, random, handOff: () => this.handOff(random) };
-    for (const { name, target, action, beyondPromise = false } of this.script.plans(random)) {
+    const stage: Stage = { cluster, api, show: this.show, room: ROOM, random, handOff: () => this.handOff(random) };
+    for (const { name, target, action, beyondPromise = false, unheard = false } of this.script.plans(random)) {
       const nodes = await target(stage);
-      const fault = { name, nodes, beyondPromise, startMs: nowMs(), endMs: Number.MAX_VALUE };
+      const fault = { name, nodes, beyondPromise, unheard, startMs: nowMs(), endMs: Number.MAX_VALUE };
       this.show.record.faults.push(fault);
       console.log(`${(fault.startMs / 1000).toFixed(1).padStart(7)} s  ${name}: ${nodes.join(", ")}`);
       await action(stage, nodes);
@@ -136,8 +157,20 @@ class Run {
   private async audit(): Promise<void> {
     const { api } = this;
     const { record } = this.show;
-    const page = await api.get<{ listeners: { participant: string }[] }>(`${roomPath(ROOM)}/listeners?limit=200`);
+    const listed = await this.listed();
     const counts = await api.get<{ listeners: number }>(`${roomPath(ROOM)}/counts`);
+    const { cells } = await api.get<{ cells: { canary: string; listeners: number }[] }>("/v1/cluster");
+    this.show.expect(
+      "the canaries",
+      cells.map(({ canary }) => canary),
+      CELLS.map(() => "hearing"),
+    );
+    const seated = record.listeners.filter(({ kind }) => kind !== "visitor").length;
+    this.show.expect(
+      "the cells' listeners",
+      cells.reduce((sum, cell) => sum + cell.listeners, 0),
+      seated,
+    );
     for (const room of this.rooms) await api.read(room);
     for (const { name } of record.listeners) await api.find(ROOM, name);
     const events: RoomEvent[] = [];
@@ -147,7 +180,7 @@ class Run {
       if (more.next === after) break;
       after = more.next;
     }
-    record.final = { listed: page.listeners.map(({ participant }) => participant), count: counts.listeners, events };
+    record.final = { listed, count: counts.listeners, events };
   }
 }
 

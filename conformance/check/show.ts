@@ -3,7 +3,7 @@ import { randomBytes } from "node:crypto";
 import { crc32 } from "node:zlib";
 import { nowMs } from "../client/clock.js";
 import { type Frame, LANE_B } from "../client/frame.js";
-import { Listener } from "../client/listener.js";
+import { Listener, type ListenerOptions } from "../client/listener.js";
 import { Speaker } from "../client/speaker.js";
 import type { Api } from "./api.js";
 import type { Cluster } from "./cluster.js";
@@ -18,12 +18,16 @@ const OPUS_TOC = 0xf8;
 
 const checksum = (frame: Frame) => crc32(frame.payload, (frame.mediaUs + frame.durationUs) % 2 ** 32);
 
+/** What a listener is given, if not today's URL and a fresh token. */
+export type Access = Partial<Pick<ListenerOptions, "relay" | "token">>;
+
 export class Show {
   readonly record: Record;
   readonly listeners = new Map<string, Listener>();
   private readonly speakers = new Map<string, Speaker>();
   private readonly sentByPayload = new Map<string, Sent>();
   private readonly ticker = setInterval(() => this.tick(), 4);
+  private readonly firstKey: Buffer;
   private tickedMs = nowMs();
   private slot = 0;
 
@@ -32,7 +36,18 @@ export class Show {
     api: Api,
     readonly room: string,
   ) {
-    this.record = { room, sent: [], listeners: [], calls: api.calls, faults: [], stalls: [], mishaps: [] };
+    this.firstKey = cluster.relay.key;
+    this.record = {
+      room,
+      sent: [],
+      listeners: [],
+      calls: api.calls,
+      faults: [],
+      stalls: [],
+      mishaps: [],
+      named: [],
+      findings: [],
+    };
   }
 
   /** It talks without a pause whenever it can. A stubborn one talks on after it has lost the floor. */
@@ -41,15 +56,16 @@ export class Show {
     this.speakers.set(name, new Speaker({ relay: this.cluster.relay, room: this.room, token, stubborn }));
   }
 
-  async addListener(name: string, kind: Hearing["kind"], cell: string): Promise<Hearing> {
-    const token = await this.cluster.token(name, "listener", this.room);
+  async addListener(name: string, kind: Hearing["kind"], cell: string, access: Access = {}): Promise<Hearing> {
+    const { relay = this.cluster.relay, token = await this.cluster.token(name, "listener", this.room) } = access;
     const hearing = this.hearing(name, kind);
     const listener = new Listener({
-      relay: this.cluster.relay,
+      relay,
       room: this.room,
       participant: name,
       token,
       cell,
+      clusterKeys: () => [this.firstKey, this.cluster.relay.key],
       onJoin: (receipt) =>
         hearing.joins.push({ atMs: nowMs(), cell: receipt.server.cell, generation: receipt.generation }),
       onFrame: (frame, verdict, atMs) => {
@@ -92,6 +108,10 @@ export class Show {
     child.on("exit", (status) => {
       if (!child.killed) this.record.mishaps.push(`${name} ended with status ${status}`);
     });
+  }
+
+  expect(what: string, got: unknown, documented: unknown): void {
+    this.record.findings.push({ atMs: nowMs(), what, got, documented });
   }
 
   close(): void {

@@ -16,8 +16,22 @@ export type Standby = ReturnType<typeof readStandby>;
 
 export const writeJoin = (token: string, receipt: Buffer): Buffer => new Writer().text(token).bytes(receipt).done();
 
-export const writePing = (askedUs: number, wantsSeat: boolean, standby: string, avoid: string): Buffer =>
-  new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).bool(false).text(standby).text(avoid).done();
+/** What a listener tells its server of the network between them. */
+export interface Strain {
+  queuedMs: number;
+  missed: number;
+}
+
+export function writePing(
+  askedUs: number,
+  wantsSeat: boolean,
+  standby: string,
+  avoid: string,
+  strain?: Strain,
+): Buffer {
+  const ping = new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).bool(false).text(standby).text(avoid);
+  return (strain ? ping.varint(strain.queuedMs).varint(strain.missed) : ping).done();
+}
 
 export const writeCover = (after: { grant: number; sequence: number }): Buffer =>
   new Writer().u8(Request.COVER).varint(after.grant).varint(after.sequence).done();

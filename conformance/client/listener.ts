@@ -9,13 +9,14 @@ import {
   Request,
   readReceipt,
   type Standby,
+  type Strain,
   type Welcome,
   writeCover,
   writeJoin,
 } from "./listen-wire.js";
 import { Network } from "./network.js";
 import { Seat, type SeatEvents } from "./seat.js";
-import { type Address, EMPTY, type Reason } from "./wire.js";
+import { type Address, EMPTY, Malformed, type Reason } from "./wire.js";
 
 const TICK_MS = 25;
 const RENEW_COVER_MS = 400;
@@ -32,6 +33,8 @@ export interface ListenerOptions {
   token: string;
   /** The cell to try first, or empty. */
   cell: string;
+  /** The keys that may certify a receipt: the URL's, and those that replace it or that it replaces. */
+  clusterKeys(): Buffer[];
   onJoin(receipt: Receipt): void;
   /** Every frame that arrives. Only those with the verdict `play` may be played. */
   onFrame(frame: Frame, verdict: Verdict, atMs: number): void;
@@ -40,6 +43,8 @@ export interface ListenerOptions {
 export class Listener {
   /** Why it has stopped for good, if it has. */
   ended: Reason | undefined;
+  /** What its pings say of its network. It does not measure that itself. */
+  strain: Strain | undefined;
   private main: Seat | undefined;
   private spare: Seat | undefined;
   private candidate: Seat | undefined;
@@ -54,6 +59,7 @@ export class Listener {
   private seatedMs = 0;
   private coveredMs = 0;
   private searchAtMs = 0;
+  private spareAtMs = 0;
   private closed = false;
   private readonly gate = new Gate();
   private readonly network = new Network();
@@ -79,6 +85,11 @@ export class Listener {
 
   get standby(): string | undefined {
     return this.spare?.name;
+  }
+
+  /** Stops its pings and failovers, and goes on receiving. */
+  fallSilent(): void {
+    clearInterval(this.ticker);
   }
 
   close(politely = true): void {
@@ -131,7 +142,7 @@ export class Listener {
   }
 
   private pingServer(): void {
-    this.main?.ping(true, this.standby ?? "", this.avoid);
+    this.main?.ping(true, this.standby ?? "", this.avoid, this.strain);
   }
 
   /** Tries its ticket once, and after that joins afresh. */
@@ -154,7 +165,7 @@ export class Listener {
 
   private welcomed(seat: Seat, { joined, standby }: Welcome): void {
     if (joined) {
-      const receipt = readReceipt(joined.receipt, this.options.participant, this.options.relay.key);
+      const receipt = this.verified(joined.receipt);
       this.receipt = joined.receipt;
       this.ticket = joined.ticket;
       this.cell = receipt.server.cell;
@@ -168,8 +179,20 @@ export class Listener {
     if (standby) this.offered(seat, standby);
   }
 
+  private verified(receipt: Buffer): Receipt {
+    for (const key of this.options.clusterKeys()) {
+      try {
+        return readReceipt(receipt, this.options.participant, key);
+      } catch (error) {
+        if (!(error instanceof Malformed)) throw error;
+      }
+    }
+    throw new Malformed("a receipt that no key of the cluster certifies");
+  }
+
   private offered(seat: Seat, standby: Standby): void {
-    if (seat === this.main && !this.spare) this.spare = this.dial(standby.address, this.ticket);
+    if (seat === this.main && !this.spare && nowMs() >= this.spareAtMs)
+      this.spare = this.dial(standby.address, this.ticket);
   }
 
   private moved(seat: Seat, leaveCell: boolean): void {
@@ -180,6 +203,8 @@ export class Listener {
   }
 
   private refused(seat: Seat, reason: Reason): void {
+    // A ticket under a retired key is refused each time, and each refusal brings a new offer.
+    if (seat === this.spare && reason === "BAD_TOKEN") this.spareAtMs = nowMs() + DIAL_MS;
     const byOurselves = reason === "REPLACED" && this.joinIsOpen;
     if (FINAL.includes(reason) && !byOurselves && seat !== this.spare) {
       this.ended = reason;

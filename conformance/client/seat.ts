@@ -8,6 +8,7 @@ import {
   readStandby,
   readWelcome,
   type Standby,
+  type Strain,
   type Welcome,
   writePing,
 } from "./listen-wire.js";
@@ -67,10 +68,10 @@ export class Seat {
     return this.welcome !== undefined && nowMs() - this.pingedMs > (this.answered ? PING_MS : PING_AGAIN_MS);
   }
 
-  ping(wantsSeat: boolean, standby: string, avoid: string): void {
+  ping(wantsSeat: boolean, standby: string, avoid: string, strain?: Strain): void {
     this.pingedMs = nowMs();
     this.answered = false;
-    this.session.send(writePing(nowUs(), wantsSeat, standby, avoid));
+    this.session.send(writePing(nowUs(), wantsSeat, standby, avoid, strain));
   }
 
   leave(): void {

@@ -20,6 +20,8 @@ function call(kind: Call["kind"], startMs: number, rest: Partial<Call>): Call {
   };
 }
 
+const fault = (unheard: boolean) => ({ name: "", nodes: [], startMs: 390, endMs: 500, beyondPromise: false, unheard });
+
 /** Ana speaks until second 2 under grant 5, and Bo from 2.1 to 4 under grant 7. Lane A's broker changes at second 1. */
 function clean() {
   const sent = Array.from({ length: 200 }, (_, n) => ({
@@ -55,6 +57,8 @@ function clean() {
     faults: [],
     stalls: [],
     mishaps: [],
+    named: ["fan"],
+    findings: [],
     final,
   };
   const change = (index: number, changes: Partial<Arrival>) => Object.assign(fan.arrivals[index] ?? {}, changes);
@@ -80,11 +84,11 @@ const PLANTS: [string, Promised[], Plant][] = [
   ],
   ["a changed payload", ["bytes"], ({ change }) => change(10, { checksum: -1 })],
   ["a frame played late", ["age"], ({ change }) => change(194, { atMs: 4381 })],
-  ["a gap of 520 ms", ["gap"], ({ fan }) => fan.arrivals.splice(20, 25)],
-  ["a listener that never hears again", ["gap"], ({ fan }) => fan.arrivals.splice(120)],
+  ["a gap of 520 ms", ["gap", "delivery"], ({ fan }) => fan.arrivals.splice(20, 25)],
+  ["a listener that never hears again", ["gap", "delivery"], ({ fan }) => fan.arrivals.splice(120)],
   [
     "a gap in which the checker stalled",
-    ["undecided"],
+    ["undecided", "delivery"],
     ({ fan, record }) => [fan.arrivals.splice(20, 25), record.stalls.push({ startMs: 400, endMs: 800 })],
   ],
   [
@@ -135,6 +139,32 @@ const PLANTS: [string, Promised[], Plant][] = [
   ["a ghost on the list", ["whole join"], ({ final }) => final.listed.push("ghost")],
   ["a listener off the list", ["whole join"], ({ final }) => final.listed.pop()],
   ["audio without a receipt", ["whole join"], ({ fan }) => fan.joins.pop()],
+  ["a lost frame", ["delivery"], ({ fan }) => fan.arrivals.splice(20, 1)],
+  ["a frame lost in a crash", [], ({ fan, record }) => [fan.arrivals.splice(20, 1), record.faults.push(fault(false))]],
+  [
+    "a frame that the SDK lost in a drain",
+    ["delivery"],
+    ({ fan, record }) => [Object.assign(fan, { kind: "sdk" }).arrivals.splice(20, 1), record.faults.push(fault(true))],
+  ],
+  [
+    "a join that stays silent",
+    ["first frame"],
+    ({ fan, record }) =>
+      record.listeners.push({
+        ...fan,
+        name: "late",
+        kind: "visitor",
+        joins: [{ atMs: 500, cell: "cell-1", generation: 9 }],
+        arrivals: [],
+      }),
+  ],
+  ["audio to somebody long gone", ["stale audio"], ({ repeat }) => repeat(194, { atMs: 14_001, verdict: "old" })],
+  ["a canary among the listeners", ["whole join"], ({ record }) => record.named.push("canary")],
+  [
+    "a limit that is not kept",
+    ["as documented"],
+    ({ record }) => record.findings.push({ atMs: 0, what: "a long name", got: 201, documented: 400 }),
+  ],
   ["a node that crashed", ["recovery"], ({ record }) => record.mishaps.push("voice-1 ended by itself")],
 ];
 
