@@ -12,6 +12,7 @@ four cores of a 32-core virtual machine that other work held at a load average o
 | First | No frame lost of 2.0 million for either SDK, but one drill was void (clients lagged 211 ms) and the other failed: four joins were refused in the first second, before any deploy. Nine Raft members took about half of the four cores, at the audio's priority. The load also ended after 240 s, before the deploy did |
 | Second, with the replicas and the commands under `nice` | Both passed, with none lost of 3.35 million each. The load ended after 400 s, during the last cell, so the tool still failed it |
 | Third, at 9a831f3, with the load lasting 480 s | Not passed. Other work had been given the same four cores, and the deploy took 612 s. The old build's drill stood still for 14 s and failed: 3.5% of frames missed, and one assignment that the directory no longer had. A lease that ran out in the stall would explain that, but we have not shown it. The new build's was void (371 ms of lag), with 0.002% missed. Both had one hand-off of over 11 s, at the time of the stall |
+| Fourth, at 76cea1b, on six cores of its own, with the load lasting 600 s | Passed. The deploy took 211 s |
 
 The limits stayed as they were. [The runbook](../docs/deploying.md) has the current result.
 

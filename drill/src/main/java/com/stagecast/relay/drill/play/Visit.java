@@ -189,7 +189,8 @@ final class Visit implements ListenerEvents {
     private void onTurnedAway(Cause cause, boolean ended, long nowNs) {
         if (seating != null) {
             // With no feed anywhere, a listener keeps its seat while other cells refuse it.
-            if (!troubled && !evicted && (outage != Cause.NO_FEED || ended)) {
+            boolean hasServer = phone != null && phone.machine.stats().rttNs() > 0;
+            if (!troubled && !evicted && (outage != Cause.NO_FEED || ended || !hasServer)) {
                 evicted = true;
                 tally.moved(ear.who(), nowNs, true);
             }

@@ -9,7 +9,7 @@ package com.stagecast.relay.sdk.listen;
  * @param repaired frames that filled a hole, having been sent again or overtaken
  * @param datagrams that carried frames, copies included
  * @param switches how often it has changed servers
- * @param rttNs the smoothed round trip to its server
+ * @param rttNs the smoothed round trip to its server, or 0 while it has none
  * @param ageNs at most this long passed between the capture and the play of the last frame
  * @param longestGapNs the longest wait between two played frames, less the speaker's silence
  */
