@@ -120,7 +120,7 @@ class JamTest {
         int[] hellos = {0};
         int[] pings = {0};
         show.loses = (from, _, datagram) -> from.equals(phone.process.address())
-                && ((datagram[0] == Datagram.HELLO && hellos[0]++ < 3)
+                && ((datagram[0] == Datagram.HELLO && ++hellos[0] != 4) // nor does it get a standby
                         || (datagram[0] == Datagram.SEALED && pings[0]++ < 3));
 
         show.run(1600);
