@@ -173,10 +173,8 @@ final class RemoteSeat extends Seat {
     private void onCover(Request.Cover cover, long nowNs) {
         long coverNs = Request.COVER_MS * Timing.MS;
         if (!mayPlay(nowNs)) {
-            server.env
-                    .counters()
-                    .dropped("cover_while_congested")
-                    .increment(); // an answer would bring the next at once
+            // An answer would bring the next request at once.
+            server.env.counters().dropped("cover_while_congested").increment();
         } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
             coverEndNs = nowNs + coverNs;
             place(nowNs);

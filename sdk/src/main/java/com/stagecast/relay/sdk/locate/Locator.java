@@ -213,9 +213,9 @@ public final class Locator {
             nextDoor = (nextDoor + doorStride) % doors.size();
             ask(current, doors.get(nextDoor), step);
         }
-        for (int left = learnedDoors.isEmpty() ? 0 : isWary() ? 1 - current.rounds % 2 : current.rounds - 1;
-                left > 0;
-                left--) {
+        // A wary client asks one learned door, in every other round.
+        int learnedWidth = isWary() ? 1 - current.rounds % 2 : current.rounds - 1;
+        for (int left = learnedDoors.isEmpty() ? 0 : learnedWidth; left > 0; left--) {
             ask(current, learnedDoors.get(env.random().nextInt(learnedDoors.size())), step);
         }
     }
