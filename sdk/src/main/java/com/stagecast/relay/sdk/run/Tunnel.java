@@ -80,7 +80,8 @@ final class Tunnel {
             }
             close();
         } catch (SSLHandshakeException e) {
-            distrust = e;
+            // A gateway that hangs up in mid-handshake is no matter of trust, and would use up the one warning.
+            distrust = e.getCause() instanceof IOException ? null : e;
             close();
         } catch (IOException | InterruptedException | IllegalArgumentException e) {
             close();
