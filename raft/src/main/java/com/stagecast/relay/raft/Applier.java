@@ -109,7 +109,7 @@ final class Applier extends BaseStateMachine {
 
     boolean wantsCompaction() {
         long bytes = bytesSinceSnapshot.get();
-        return bytes > Math.max(2L * setup.tuning().segmentBytes(), snapshotBytes)
+        return bytes > Math.max(setup.tuning().snapshotEveryBytes(), snapshotBytes)
                 || (bytes > 0 && System.nanoTime() - snapshotNs > SNAPSHOT_EVERY.toNanos());
     }
 

@@ -28,9 +28,11 @@ record Setup(
     /**
      * What tests vary.
      *
-     * @param segmentBytes the size of a log file. A snapshot follows every two, or after its own size if that is more
+     * @param segmentBytes the size of a log file. Ratis holds the open one and up to two more in the heap, where small
+     *     entries take five times their size on disk
+     * @param snapshotEveryBytes of log, or the last snapshot's size if that is more
      */
-    record Tuning(int segmentBytes, Supplier<Gate> gate) {
-        static final Tuning STANDARD = new Tuning(4 << 20, Gate::new);
+    record Tuning(int segmentBytes, int snapshotEveryBytes, Supplier<Gate> gate) {
+        static final Tuning STANDARD = new Tuning(512 << 10, 8 << 20, Gate::new);
     }
 }

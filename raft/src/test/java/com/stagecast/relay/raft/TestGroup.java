@@ -47,7 +47,7 @@ final class TestGroup implements AutoCloseable {
 
     TestGroup(Path root, int size, Supplier<Gate> gate) {
         this.root = root;
-        this.tuning = new Setup.Tuning(SEGMENT_BYTES, gate);
+        this.tuning = new Setup.Tuning(SEGMENT_BYTES, 2 * SEGMENT_BYTES, gate);
         for (int i = 0; i < size; i++) {
             seeds.add(newMember("m" + i));
         }

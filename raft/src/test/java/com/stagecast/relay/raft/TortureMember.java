@@ -38,7 +38,8 @@ final class TortureMember {
                 .toList();
         Member self =
                 seeds.stream().filter(it -> it.name().equals(args[3])).findAny().orElseThrow();
-        Setup.Tuning tuning = new Setup.Tuning(128 << 10, Boolean.parseBoolean(args[2]) ? Gate::new : Gate::trusting);
+        Setup.Tuning tuning =
+                new Setup.Tuning(128 << 10, 256 << 10, Boolean.parseBoolean(args[2]) ? Gate::new : Gate::trusting);
         TestMember member = new TestMember(self, seeds, Path.of(args[0]), tuning, _ -> false);
         Thread.ofPlatform().daemon().start(() -> write(member, args[1]));
         BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));

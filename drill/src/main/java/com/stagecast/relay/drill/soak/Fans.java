@@ -1,23 +1,29 @@
 package com.stagecast.relay.drill.soak;
 
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.soak.Visits.Visit;
 import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.listen.Seating;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A soak's native listeners: a few who stay throughout, and many who pass by. It runs on the swarm's thread. */
 final class Fans {
     private static final int REGULARS = 10;
 
     private final Site site;
+    private final Visits visits;
     private final Shows shows;
     private final Random random;
 
-    Fans(Site site, Shows shows, Random random) {
+    Fans(Site site, Visits visits, Shows shows, Random random) {
         this.site = site;
+        this.visits = visits;
         this.shows = shows;
         this.random = random;
     }
@@ -33,17 +39,13 @@ final class Fans {
 
     private void visit() {
         SwarmClient client = site.swarm.open();
-        AtomicBoolean heard = new AtomicBoolean();
-        ListenerMachine listener = join(client, shows.anyRoom(), _ -> heard.set(true));
+        String room = shows.anyRoom();
+        ListenerMachine listener = join(client, room, new Witness(visits.begin("native", "", room)));
         int stayMs = 1500 + random.nextInt(1500);
         if (random.nextInt(10) == 0) {
             site.after(stayMs / 2, client::changeAddress);
         }
         site.after(stayMs, () -> {
-            site.count("native_visits");
-            if (heard.get()) {
-                site.count("native_visits_that_heard");
-            }
             if (random.nextInt(4) > 0) {
                 listener.leave();
             }
@@ -56,5 +58,22 @@ final class Fans {
         ListenerMachine listener = new ListenerMachine(client, site.relay, token, ListenerOptions.DEFAULT, events);
         client.start(listener);
         return listener;
+    }
+
+    private record Witness(Visit visit) implements ListenerEvents {
+        @Override
+        public void onFrame(Frame frame) {
+            visit.onAudio();
+        }
+
+        @Override
+        public void onState(ListenerState state, Cause cause) {
+            visit.note(state + " " + cause, "");
+        }
+
+        @Override
+        public void onSeated(Seating seating) {
+            visit.onSeated(seating.server());
+        }
     }
 }

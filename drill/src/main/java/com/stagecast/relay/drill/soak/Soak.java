@@ -45,22 +45,23 @@ public final class Soak {
                 .map(NodeConfig::of)
                 .toList());
         ClusterDir dir = ClusterDir.create(Files.createDirectory(folder), file);
-        List<URI> edges = file.nodes(Role.VOICE).stream()
-                .map(node -> URI.create(node.url(NodeConfig.Service.EDGE)))
+        List<WebFans.Edge> edges = file.nodes(Role.VOICE).stream()
+                .map(node -> new WebFans.Edge(node.name(), URI.create(node.url(NodeConfig.Service.EDGE))))
                 .toList();
         HttpServer receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         try (Nodes nodes = new Nodes(dir);
-                Site site = new Site(dir)) {
+                Site site = new Site(dir);
+                Visits visits = new Visits(site, folder)) {
             nodes.start();
             site.fillRegistry();
             Random random = new Random(1);
             Shows shows = new Shows(site, random);
-            try (WebFans webFans = new WebFans(site, shows, edges, random)) {
+            try (WebFans webFans = new WebFans(site, visits, shows, edges, random)) {
                 receiveWebhooks(receiver, site);
                 shows.start(pace);
-                new Fans(site, shows, random).start(pace);
+                new Fans(site, visits, shows, random).start(pace);
                 webFans.start(pace);
-                watch(nodes, site, minutes, folder.resolve(Sample.FILE));
+                watch(nodes, site, visits, minutes, folder.resolve(Sample.FILE));
             }
         } finally {
             receiver.stop(0);
@@ -80,7 +81,8 @@ public final class Soak {
                 "soak", "http://127.0.0.1:" + receiver.getAddress().getPort() + "/"));
     }
 
-    private static void watch(Nodes nodes, Site site, int minutes, Path file) throws IOException, InterruptedException {
+    private static void watch(Nodes nodes, Site site, Visits visits, int minutes, Path file)
+            throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(file), true)) {
             out.println(Sample.HEADER);
@@ -89,8 +91,9 @@ public final class Soak {
                 Stream.concat(site.sample(minute).stream(), nodes.sample(minute).stream())
                         .forEach(sample -> out.println(sample.toLine()));
                 if (minute % KILL_EVERY_MINUTES == 0 && minute < minutes) {
-                    nodes.killAndRestart(VICTIMS.get(minute / KILL_EVERY_MINUTES % VICTIMS.size()));
-                    site.count("kills");
+                    String victim = VICTIMS.get(minute / KILL_EVERY_MINUTES % VICTIMS.size());
+                    visits.onKill(victim);
+                    nodes.killAndRestart(victim);
                 }
             }
         }

@@ -5,18 +5,21 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Turns a soak's samples into Markdown: each node's median in each quarter of the run, and then the load's totals. */
+/** Turns a soak's samples into Markdown: each node's median in each quarter of the run, the load's totals, and why visits heard nothing. */
 public final class Trend {
     private static final int PARTS = 4;
 
     private final List<Sample> samples;
+    private final List<Miss> misses;
     private final int minutes;
 
-    Trend(List<Sample> samples) {
+    Trend(List<Sample> samples, List<Miss> misses) {
+        this.misses = misses;
         this.samples = samples;
         minutes = samples.stream().mapToInt(Sample::minute).max().orElse(0);
         if (minutes < PARTS) {
@@ -25,7 +28,7 @@ public final class Trend {
     }
 
     public static Trend read(Path folder) throws IOException {
-        return new Trend(Sample.readAll(folder));
+        return new Trend(Sample.readAll(folder), Miss.readAll(folder));
     }
 
     public String toMarkdown() {
@@ -45,6 +48,13 @@ public final class Trend {
                 .forEach(total -> text.append(row(
                         total.measure().replace('_', ' '),
                         Stream.of(String.format(Locale.ROOT, "%,d", total.value())))));
+        text.append("\n| Heard nothing | Killed just then | Last seen | Visits |\n|---|---|---|---|\n");
+        misses.stream()
+                .collect(Collectors.groupingBy(
+                        miss -> String.join(" | ", miss.kind(), miss.relationToKills(), miss.outcome()),
+                        TreeMap::new,
+                        Collectors.counting()))
+                .forEach((cause, count) -> text.append(row(cause, Stream.of(count.toString()))));
         return text.toString();
     }
 
