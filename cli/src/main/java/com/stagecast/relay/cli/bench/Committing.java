@@ -6,6 +6,7 @@ import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -19,12 +20,14 @@ final class Committing implements Machine {
     private static final long ROOM = 1;
     private static final int MAX_JOINING = 512;
 
+    private final Env env;
     private final Mesh mesh;
     private final Roster roster;
     private final Runnable onCommitted;
     private final Queue<String> waiting = new ArrayDeque<>();
 
     Committing(NodeContext context, Runnable onCommitted) {
+        env = context.env();
         mesh = new Mesh(context, Role.VOICE);
         roster = new Roster(context, mesh);
         this.onCommitted = onCommitted;
@@ -43,7 +46,7 @@ final class Committing implements Machine {
     public long onTick() {
         while (!waiting.isEmpty() && roster.joining() < MAX_JOINING) {
             String participant = waiting.remove();
-            roster.join(ROOM, participant, null, new Claim.Holder() {
+            roster.join(ROOM, participant, null, env.nowNs(), new Claim.Holder() {
                 @Override
                 public void onCommitted(Receipt receipt) {
                     onCommitted.run();

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
@@ -15,7 +16,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +166,31 @@ class JoinTest {
         };
 
         assertThat(show.world.runUntil(() -> phone.played > 0, Timing.SECOND)).isTrue();
+    }
+
+    @Test
+    void aHelloThatOutwaitedItsListenerDoesNotUnseatTheJoinThatFollowed() {
+        Show show = new Show(1, 2, 31);
+        Map<Address, byte[]> heldUp = new HashMap<>();
+        show.loses = (from, to, datagram) -> {
+            if (heldUp.isEmpty() && datagram[0] == Datagram.HELLO && show.byAddress.containsKey(from)) {
+                heldUp.put(to, datagram.clone());
+            }
+            return heldUp.containsKey(to) && show.byAddress.containsKey(from);
+        };
+        Phone phone = join(show, show.token("ann"));
+        show.run(2000);
+        assertThat(phone.played).isPositive();
+        phone.startCounting();
+
+        show.loses = (_, _, _) -> false;
+        heldUp.forEach((server, hello) -> phone.process.send(server, hello, hello.length));
+        show.run(3000);
+
+        assertThat(show.count("commits_failed_total:overtaken")).isOne();
+        assertThat(phone.moves).isZero();
+        assertThat(phone.missed).isZero();
+        assertThat(show.listed()).isOne();
     }
 
     @Test

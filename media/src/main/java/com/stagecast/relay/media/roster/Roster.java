@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The seats that one voice server holds, which it keeps its cell's directory told of.
  *
- * <p>The server picks a join's generation: the time of the join in microseconds, or more if a receipt or the directory
+ * <p>The server picks a join's generation: the time at which the join began, in microseconds, or more if a receipt or the directory
  * shows a higher one. The directory keeps the highest. So committing twice is the same as once, and a join that its
  * client gave up on cannot, by landing late, unseat the attempt that followed it.
  */
@@ -82,9 +82,10 @@ public final class Roster {
     }
 
     /** Starts to commit a new assignment. The holder hears how that ended within 3 seconds. */
-    public Claim join(long room, String participant, @Nullable Receipt shown, Claim.Holder holder) {
+    public Claim join(long room, String participant, @Nullable Receipt shown, long begunNs, Claim.Holder holder) {
         Seat seat = new Seat(room, participant);
-        long generation = Math.max(clock() + env.random().nextInt(1000), highestGeneration(seat) + 1);
+        long begun = clock() - (env.nowNs() - begunNs) / 1000;
+        long generation = Math.max(begun + env.random().nextInt(1000), highestGeneration(seat) + 1);
         // A receipt from the past, as nearly all are, changes nothing, and so is not worth its signature check.
         if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
             generation = shown.generation() + 1;

@@ -59,7 +59,7 @@ final class Admission {
     private record Checked(
             Claims claims, boolean expired, @Nullable Receipt receipt) {}
 
-    private record Unfed(Seat seat, @Nullable Receipt receipt, long untilNs) {}
+    private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
 
     Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, FanOut fanOut) {
         this.env = context.env();
@@ -95,13 +95,14 @@ final class Admission {
         return opening >= 4 * MAX_CHECKING || seats.isFullOfStandbys() ? Timing.SECOND : 0;
     }
 
-    void join(JoinRequest request, Applicant applicant) {
+    /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
+    void join(JoinRequest request, long begunNs, Applicant applicant) {
         long wallMs = env.wallMs();
         checking++;
         env.offload(() -> Optional.ofNullable(check(request, wallMs)), checked -> {
             checking--;
             if (applicant.isWaiting()) {
-                Reason objection = checked.isEmpty() ? Reason.BAD_TOKEN : reserve(checked.get(), applicant);
+                Reason objection = checked.isEmpty() ? Reason.BAD_TOKEN : reserve(checked.get(), begunNs, applicant);
                 if (objection != null) {
                     refuse(applicant, objection);
                 }
@@ -159,7 +160,7 @@ final class Admission {
         }
     }
 
-    private @Nullable Reason reserve(Checked checked, Applicant applicant) {
+    private @Nullable Reason reserve(Checked checked, long begunNs, Applicant applicant) {
         Claims claims = checked.claims();
         Room room = catalog.room(claims.room());
         Receipt shown = checked.receipt();
@@ -181,7 +182,7 @@ final class Admission {
         }
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
-        commit(new Unfed(seat, receipt, env.nowNs() + FEED_WAIT_NS), env.nowNs());
+        commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
         return null;
     }
 
@@ -192,7 +193,7 @@ final class Admission {
         }
         boolean settled = join.receipt() == null || nowNs - seat.audience.outageNs >= AFTER_OUTAGE_NS;
         if (settled && seats.audiences.isFeedAlive(seat.pass.room())) {
-            seat.claim = roster.join(seat.pass.room(), seat.pass.participant(), join.receipt(), seat);
+            seat.claim = roster.join(seat.pass.room(), seat.pass.participant(), join.receipt(), join.begunNs(), seat);
         } else if (nowNs >= join.untilNs()) {
             seats.close(seat, Reason.UNAVAILABLE);
         } else {

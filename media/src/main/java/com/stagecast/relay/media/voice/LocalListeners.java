@@ -49,7 +49,7 @@ public final class LocalListeners {
         if (admission.busyForNs(0) > 0) {
             env.post(() -> admission.refuse(application, Reason.OVERLOADED));
         } else {
-            admission.join(new JoinRequest(token, new byte[0]), application);
+            admission.join(new JoinRequest(token, new byte[0]), env.nowNs(), application);
         }
         return application;
     }

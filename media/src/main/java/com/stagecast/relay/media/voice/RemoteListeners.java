@@ -88,7 +88,7 @@ final class RemoteListeners implements Guests {
         Caller caller = hello.caller();
         Application application = new Application(hello.session(), env.nowNs());
         if (caller == Caller.TOKEN) {
-            admission.join(JoinRequest.read(new Reader(hello.body())), application);
+            admission.join(JoinRequest.read(new Reader(hello.body())), hello.offeredNs(), application);
         } else if (admission.standBy(Pass.read(hello.ticket()), application) instanceof RemoteSeat seat) {
             seat.onStandingBy();
         }

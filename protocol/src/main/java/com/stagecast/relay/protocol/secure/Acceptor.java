@@ -49,8 +49,12 @@ public final class Acceptor {
     private Set<Long> claimed = new HashSet<>();
     private Set<Long> claimedBefore = new HashSet<>();
 
-    /** A hello that has opened. Its ticket's contents are empty unless the caller is {@link Caller#TICKET}. */
-    public record Hello(Caller caller, Session session, byte[] body, byte[] ticket, byte[] binding) {}
+    /**
+     * A hello that has opened. Its ticket's contents are empty unless the caller is {@link Caller#TICKET}.
+     *
+     * @param offeredNs when we made the offer that it answers, however long it has been queued since
+     */
+    public record Hello(Caller caller, Session session, byte[] body, byte[] ticket, byte[] binding, long offeredNs) {}
 
     public Acceptor(Env env, Identity identity, byte[] cellKey) {
         this.env = env;
@@ -77,7 +81,7 @@ public final class Acceptor {
 
     public void offer(Address to, long id) {
         out.clear().u8(Datagram.OFFER).u64(id).u8(Datagram.VERSION);
-        out.raw(cookie(to, id, currentPeriod())).raw(showcase.forProbe(id));
+        out.raw(cookie(to, id, Math.floorDiv(env.nowNs(), Timing.MS))).raw(showcase.forProbe(id));
         env.send(to, out.array(), out.length());
     }
 
@@ -89,16 +93,17 @@ public final class Acceptor {
     /** Reads a hello past its type and session, cheaply. Null if its address has not proved itself. */
     public @Nullable Knock readHello(Address from, long id, Reader in) {
         byte[] cookie = in.raw(COOKIE_BYTES);
-        long now = currentPeriod();
-        if (!MessageDigest.isEqual(cookie, cookie(from, id, now))
-                && !MessageDigest.isEqual(cookie, cookie(from, id, now - 1))) {
+        long nowMs = Math.floorDiv(env.nowNs(), Timing.MS);
+        long offeredMs = nowMs - ((nowMs - new Reader(cookie).u16()) & 0xffff);
+        if (offeredMs * Timing.MS / COOKIE_PERIOD_NS < currentPeriod() - 1
+                || !MessageDigest.isEqual(cookie, cookie(from, id, offeredMs))) {
             return null;
         }
         Caller caller = in.choice(Caller.values());
         byte[] share = in.bytes();
         Reader copy = new Reader(Arrays.copyOf(in.array(), in.limit()));
         copy.skip(in.position());
-        return new Knock(from, id, cookie, caller, share, copy);
+        return new Knock(from, id, cookie, offeredMs * Timing.MS, caller, share, copy);
     }
 
     /** Forgets claims whose cookies have expired, and returns the current period. */
@@ -122,9 +127,11 @@ public final class Acceptor {
         return null;
     }
 
-    private byte[] cookie(Address address, long id, long forPeriod) {
-        byte[] context = new Writer().address(address).u64(id).u64(forPeriod).toBytes();
-        return Arrays.copyOf(Keys.derive(cookieKey, "cookie", context), COOKIE_BYTES);
+    /** The low 16 bits of its time, which span more than its life, and then a tag over all of that time. */
+    private byte[] cookie(Address address, long id, long offeredMs) {
+        byte[] context = new Writer().address(address).u64(id).u64(offeredMs).toBytes();
+        Writer cookie = new Writer().u16((int) (offeredMs & 0xffff)).raw(Keys.derive(cookieKey, "cookie", context));
+        return Arrays.copyOf(cookie.array(), COOKIE_BYTES);
     }
 
     /** A hello from a proved address, not yet decrypted. */
@@ -132,14 +139,17 @@ public final class Acceptor {
         private final Address from;
         private final long id;
         private final byte[] cookie;
+        private final long offeredNs;
         private final Caller caller;
         private final byte[] share;
         private final Reader sealedBody;
 
-        private Knock(Address from, long id, byte[] cookie, Caller caller, byte[] share, Reader sealedBody) {
+        private Knock(
+                Address from, long id, byte[] cookie, long offeredNs, Caller caller, byte[] share, Reader sealedBody) {
             this.from = from;
             this.id = id;
             this.cookie = cookie;
+            this.offeredNs = offeredNs;
             this.caller = caller;
             this.share = share;
             this.sealedBody = sealedBody;
@@ -171,7 +181,7 @@ public final class Acceptor {
                 return null;
             }
             byte[] contents = ticket == null ? new byte[0] : ticket.contents();
-            return new Hello(caller, keys.atAcceptor(from), body.toBytes(), contents, keys.binding());
+            return new Hello(caller, keys.atAcceptor(from), body.toBytes(), contents, keys.binding(), offeredNs);
         }
     }
 }
