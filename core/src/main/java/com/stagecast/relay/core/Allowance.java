@@ -2,21 +2,30 @@ package com.stagecast.relay.core;
 
 /** A limit on how often something may happen. Each time costs a stretch of time, and a burst may run that far ahead. */
 public final class Allowance {
-    private final long costNs;
-    private final long burstNs;
+    private final Rate rate;
     private long spentUntilNs;
 
+    /** The rule alone, for holders so numerous that each keeps only the time up to which it has spent. */
+    public record Rate(long costNs, long burstNs) {
+        public boolean isSpent(long spentUntilNs, long nowNs) {
+            return spentUntilNs > nowNs + burstNs;
+        }
+
+        public long spend(long spentUntilNs, long nowNs) {
+            return Math.max(spentUntilNs, nowNs) + costNs;
+        }
+    }
+
     public Allowance(long costNs, long burstNs) {
-        this.costNs = costNs;
-        this.burstNs = burstNs;
+        rate = new Rate(costNs, burstNs);
     }
 
     public boolean isSpent(long nowNs) {
-        return spentUntilNs > nowNs + burstNs;
+        return rate.isSpent(spentUntilNs, nowNs);
     }
 
     public void spend(long nowNs) {
-        spentUntilNs = Math.max(spentUntilNs, nowNs) + costNs;
+        spentUntilNs = rate.spend(spentUntilNs, nowNs);
     }
 
     /** Spends once if there is room, and says whether there was. */
@@ -26,10 +35,5 @@ public final class Allowance {
         }
         spend(nowNs);
         return true;
-    }
-
-    /** Adds to the last charge, for a request that turned out to cost more. */
-    public void surcharge(long times) {
-        spentUntilNs += costNs * times;
     }
 }

@@ -192,8 +192,8 @@ final class Admission {
             return;
         }
         boolean settled = join.receipt() == null || nowNs - seat.audience.outageNs >= AFTER_OUTAGE_NS;
-        if (settled && seats.audiences.isFeedAlive(seat.pass.room())) {
-            seat.claim = roster.join(seat.pass.room(), seat.pass.participant(), join.receipt(), join.begunNs(), seat);
+        if (settled && seats.audiences.isFeedAlive(seat.audience.room)) {
+            seat.claim = roster.join(seat.audience.room, seat.participant, join.receipt(), join.begunNs(), seat);
         } else if (nowNs >= join.untilNs()) {
             seats.close(seat, Reason.UNAVAILABLE);
         } else {

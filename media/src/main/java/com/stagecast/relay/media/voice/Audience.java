@@ -1,11 +1,10 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.Index;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** One room on this server: its merged stream, and everybody who needs it. */
 final class Audience {
@@ -14,7 +13,7 @@ final class Audience {
     final Broadcast broadcast;
 
     /** The listeners who sit or stand by here, by participant. */
-    final Map<String, Seat> seats = new HashMap<>();
+    final Index<String, Seat> seats = new Index<>(Seat.class, seat -> seat.participant);
 
     final List<Watcher> watchers = new ArrayList<>();
 

@@ -209,7 +209,7 @@ final class Broadcast {
     }
 
     private long send(Wave wave, long from, long to) {
-        return fanOut.send(wave.recipients, wave.seats.size(), roomKey, backlog, from, to);
+        return fanOut.send(fanOut.all(wave), wave.seats.size(), roomKey, backlog, from, to);
     }
 
     /** If the frames from {@code from} on are chained, a listener waits for the one before them. */

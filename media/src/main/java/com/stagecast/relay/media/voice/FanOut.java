@@ -35,7 +35,7 @@ final class FanOut {
     private final Counter deliveries;
     private final Counter datagrams;
     private final Counter beacons;
-    private final Recipients single = new Recipients();
+    private final Recipients gathered = new Recipients();
     private long stampUs;
     private long lagNs;
     private long lagAtNs;
@@ -107,7 +107,18 @@ final class FanOut {
 
     /** Good until the next call. */
     Recipients only(RemoteSeat seat) {
-        return single.set(0, seat);
+        return gathered.set(0, seat);
+    }
+
+    /** Good until the next call. */
+    Recipients all(Wave wave) {
+        if (wave.recipients != null) {
+            return wave.recipients;
+        }
+        for (int i = 0; i < wave.seats.size(); i++) {
+            gathered.set(i, wave.seats.get(i));
+        }
+        return gathered;
     }
 
     /**

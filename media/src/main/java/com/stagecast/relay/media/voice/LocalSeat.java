@@ -6,11 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The seat of a listener whom an edge in this process serves. The edge decides when it has gone. */
 final class LocalSeat extends Seat {
+    private final Seats seats;
     private final LocalListeners.Events events;
     private boolean leaving;
 
     LocalSeat(Seats seats, Pass pass, LocalListeners.Events events) {
         super(seats, pass);
+        this.seats = seats;
         this.events = events;
     }
 
@@ -20,7 +22,12 @@ final class LocalSeat extends Seat {
     }
 
     void announce() {
-        events.onSeated(pass.room(), pass.participant(), pass.toBytes());
+        events.onSeated(audience.room, participant, pass().toBytes());
+    }
+
+    @Override
+    Seats seats() {
+        return seats;
     }
 
     @Override

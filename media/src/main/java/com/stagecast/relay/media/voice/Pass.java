@@ -11,10 +11,6 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param issuedAtMs of the token that was shown, which the time of a removal is compared with
  */
 record Pass(long room, String participant, long generation, long issuedAtMs) {
-    Pass committedAs(long newGeneration) {
-        return new Pass(room, participant, newGeneration, issuedAtMs);
-    }
-
     boolean isCanary() {
         return participant.equals(CanaryState.PARTICIPANT);
     }

@@ -37,12 +37,12 @@ final class RemoteListeners implements Guests {
     private static final long BACKLOG_NS = 150 * Timing.MS;
 
     final Env env;
+    final Seats seats;
     final FanOut fanOut;
     final Standbys standbys;
 
     private final NodeContext context;
     private final Admission admission;
-    private final Seats seats;
     private final Door door;
     private final Long2ObjectMap<RemoteSeat> bySession = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Farewell> farewells = new Long2ObjectLinkedOpenHashMap<>();
@@ -194,7 +194,7 @@ final class RemoteListeners implements Guests {
 
         @Override
         public Seat seatFor(Pass pass) {
-            RemoteSeat seat = new RemoteSeat(RemoteListeners.this, seats, pass, session, helloNs);
+            RemoteSeat seat = new RemoteSeat(RemoteListeners.this, pass, session, helloNs);
             bySession.put(session.id(), seat);
             return seat;
         }

@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The seat of a listener who speaks the native protocol, and the server's side of that conversation. */
@@ -21,9 +22,7 @@ final class RemoteSeat extends Seat {
     private static final long FIRST_LEASE_NS = 2500 * Timing.MS;
 
     /** A listener may have the server read or send 100 datagrams a second, and a second's worth at once. */
-    private static final long COST_NS = 10 * Timing.MS;
-
-    private static final long BURST_NS = Timing.SECOND;
+    private static final Allowance.Rate ALLOWANCE = new Allowance.Rate(10 * Timing.MS, Timing.SECOND);
 
     /** Requests for cover that come closer together than this get one answer. */
     private static final long SAME_COVER_NS = 20 * Timing.MS;
@@ -38,34 +37,42 @@ final class RemoteSeat extends Seat {
     int indexInWave;
 
     private final RemoteListeners server;
-    private final long helloNs;
-    private final Allowance allowance = new Allowance(COST_NS, BURST_NS);
-    private Reply.@Nullable Welcome welcome; // kept until the listener shows that it has arrived
+    private @Nullable Greeting greeting; // kept until the listener shows that it has arrived
+    private long spentUntilNs;
     private long leaseEndNs;
     private long coverEndNs;
     private int missed;
     private long missedAtNs;
     private long queueReportedNs;
     private boolean wantsRepeats;
-    private @Nullable Address challenged;
-    private long challenge;
+    private @Nullable Challenge challenge;
     private @Nullable Link standby;
     private int standbySessions;
 
-    RemoteSeat(RemoteListeners server, Seats seats, Pass pass, Session session, long helloNs) {
-        super(seats, pass);
+    /** When the hello came, and what a repeat of it is told. */
+    private record Greeting(long helloNs, Reply answer) {}
+
+    private record Challenge(Address to, long nonce) {}
+
+    RemoteSeat(RemoteListeners server, Pass pass, Session session, long helloNs) {
+        super(server.seats, pass);
         this.server = server;
         this.session = session;
-        this.helloNs = helloNs;
+        greeting = new Greeting(helloNs, new Reply.Pending());
         tagHigh = server.env.random().nextLong();
         tagLow = server.env.random().nextLong();
     }
 
     @Override
+    Seats seats() {
+        return server.seats;
+    }
+
+    @Override
     void onJoined(Receipt receipt) {
         long nowNs = server.env.nowNs();
-        welcome(server.acknowledge(pass, receipt), chooseStandby(""), nowNs);
-        catchUp(Mark.NONE, nowNs);
+        welcome(server.acknowledge(pass(), receipt), chooseStandby(""), nowNs);
+        catchUp(Mark.NONE, Mark.LAST, nowNs);
     }
 
     void onStandingBy() {
@@ -73,25 +80,25 @@ final class RemoteSeat extends Seat {
     }
 
     void onHelloAgain(long nowNs) {
-        Reply answer = state == State.JOINING ? new Reply.Pending() : welcome;
-        if (answer != null && spend(nowNs)) {
-            leaseEndNs = Math.min(nowNs + FIRST_LEASE_NS, helloNs + LEASE_NS);
-            server.send(session, answer);
+        if (greeting != null && spend(nowNs)) {
+            leaseEndNs = Math.min(nowNs + FIRST_LEASE_NS, greeting.helloNs() + LEASE_NS);
+            server.send(session, greeting.answer());
         }
     }
 
     /** Counts a datagram against the listener's allowance, and says whether it was within it. */
     boolean spend(long nowNs) {
-        if (!allowance.trySpend(nowNs)) {
+        if (ALLOWANCE.isSpent(spentUntilNs, nowNs)) {
             server.env.counters().dropped("over_allowance").increment();
             return false;
         }
+        spentUntilNs = ALLOWANCE.spend(spentUntilNs, nowNs);
         return true;
     }
 
     void onRequest(Address from, Request request, long nowNs) {
         if (request instanceof Request.Leave) {
-            seats.close(this, null);
+            seats().close(this, null);
         } else if (state == State.JOINING) {
             server.env.counters().dropped("not_seated").increment();
         } else if (server.isReadingBacklog(nowNs)) {
@@ -127,7 +134,7 @@ final class RemoteSeat extends Seat {
     void tend(long nowNs) {
         if (nowNs >= leaseEndNs) {
             server.env.counters().get("leases_expired_total").increment();
-            seats.close(this, null);
+            seats().close(this, null);
         } else if (state == State.STANDING_BY) {
             place(nowNs);
         } else if (!hasGoodStandby()) {
@@ -141,18 +148,19 @@ final class RemoteSeat extends Seat {
     private void welcome(Reply.@Nullable Joined joined, Reply.@Nullable Standby advice, long nowNs) {
         leaseEndNs = nowNs + FIRST_LEASE_NS;
         AudioKeys keys = new AudioKeys(audience.broadcast.roomKey, tagHigh, tagLow);
-        welcome = new Reply.Welcome(helloNs / 1000, keys, joined, advice);
-        server.send(session, welcome);
+        long helloNs = Objects.requireNonNull(greeting).helloNs();
+        greeting = new Greeting(helloNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice));
+        server.send(session, greeting.answer());
         place(nowNs);
     }
 
     private void onPing(Request.Ping ping, long nowNs) {
         onQueueReport(ping.queuedMs(), nowNs);
-        welcome = null;
+        greeting = null;
         leaseEndNs = nowNs + LEASE_NS;
         wantsRepeats = ping.wantsRepeats();
         if (ping.wantsSeat() && state == State.STANDING_BY) {
-            seats.takeOver(this);
+            seats().takeOver(this);
         }
         if (state == State.CLOSED) {
             return;
@@ -178,7 +186,7 @@ final class RemoteSeat extends Seat {
         } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
             coverEndNs = nowNs + coverNs;
             place(nowNs);
-            catchUp(cover.after(), nowNs);
+            catchUp(cover.after(), Mark.LAST, nowNs);
             server.env.counters().get("covers_total").increment();
         }
     }
@@ -191,7 +199,7 @@ final class RemoteSeat extends Seat {
 
     private void onQueueReport(int queuedMs, long nowNs) {
         if (nowNs - queueReportedNs >= QueuePoll.REPORT_NS) {
-            queueReportedNs = welcome == null ? nowNs : 0; // the first ping is not part of the rhythm
+            queueReportedNs = greeting == null ? nowNs : 0; // the first ping is not part of the rhythm
             if (state == State.SEATED) {
                 server.fanOut.congestion.onQueueReport(queuedMs, nowNs);
             }
@@ -215,30 +223,29 @@ final class RemoteSeat extends Seat {
             server.env.counters().dropped("resend_while_busy").increment();
         } else {
             server.env.counters().get("resends_total").increment();
-            allowance.surcharge(audience.broadcast.catchUp(this, resend.after(), resend.upTo(), nowNs));
+            catchUp(resend.after(), resend.upTo(), nowNs);
         }
     }
 
     /** Nothing but a challenge goes to an address until it has answered one, however authentic the request. */
     private void onNewAddress(Address from, Request request) {
-        if (request instanceof Request.Proof(long nonce) && nonce == challenge && from.equals(challenged)) {
+        if (request instanceof Request.Proof(long nonce) && new Challenge(from, nonce).equals(challenge)) {
             session.moveTo(from);
             if (wave != null) {
                 wave.refresh(this);
             }
-            challenged = null;
+            challenge = null;
             server.env.counters().get("address_changes_total").increment();
             return;
         }
-        if (!from.equals(challenged)) {
-            challenged = from;
-            challenge = server.env.random().nextLong();
+        if (challenge == null || !from.equals(challenge.to())) {
+            challenge = new Challenge(from, server.env.random().nextLong());
         }
-        server.sendTo(session, from, new Reply.Challenge(challenge));
+        server.sendTo(session, from, new Reply.Challenge(challenge.nonce()));
     }
 
-    private void catchUp(Mark after, long nowNs) {
-        allowance.surcharge(audience.broadcast.catchUp(this, after, Mark.LAST, nowNs));
+    private void catchUp(Mark after, Mark upTo, long nowNs) {
+        spentUntilNs += ALLOWANCE.costNs() * audience.broadcast.catchUp(this, after, upTo, nowNs);
     }
 
     private void place(long nowNs) {
@@ -247,7 +254,7 @@ final class RemoteSeat extends Seat {
         audience.broadcast.place(
                 this, state == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
         if (wave != before) {
-            seats.audiences.wake(audience, nowNs);
+            seats().audiences.wake(audience, nowNs);
         }
     }
 
@@ -257,7 +264,7 @@ final class RemoteSeat extends Seat {
     }
 
     private Reply.@Nullable Standby chooseStandby(String avoid) {
-        Reply.Standby advice = server.standbys.choose(pass.room(), avoid);
+        Reply.Standby advice = server.standbys.choose(audience.room, avoid);
         if (advice != null) {
             setStandby(server.standbys.linkTo(advice.name()));
         }

@@ -5,15 +5,20 @@ import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.wire.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** One listener's standing with this server, from its join to its end. Only {@link Seats} changes it. */
+/**
+ * One listener's standing with this server, from its join to its end. Only {@link Seats} changes it. A listener has two,
+ * counting its standby, and 1 KiB for both: so a seat holds plain fields, and objects only for what passes.
+ */
 abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat {
-    final Seats seats;
     final Audience audience;
-    Pass pass;
+    final String participant;
+    long generation;
     State state = State.CLOSED;
 
     @Nullable
     Claim claim;
+
+    private final long issuedAtMs;
 
     enum State {
         /** A seat is reserved while the room's feed and the directory's commit are awaited. */
@@ -24,10 +29,17 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     }
 
     Seat(Seats seats, Pass pass) {
-        this.seats = seats;
-        this.pass = pass;
         audience = seats.audiences.acquire(pass.room());
+        participant = pass.participant();
+        generation = pass.generation();
+        issuedAtMs = pass.issuedAtMs();
     }
+
+    final Pass pass() {
+        return new Pass(audience.room, participant, generation, issuedAtMs);
+    }
+
+    abstract Seats seats();
 
     /** Its join is committed. */
     abstract void onJoined(Receipt receipt);
@@ -43,16 +55,16 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
 
     @Override
     public final void onCommitted(Receipt receipt) {
-        seats.commit(this, receipt);
+        seats().commit(this, receipt);
     }
 
     @Override
     public final void onRefused(Reason reason) {
-        seats.close(this, reason);
+        seats().close(this, reason);
     }
 
     @Override
     public final void onReplaced() {
-        seats.close(this, Reason.REPLACED);
+        seats().close(this, Reason.REPLACED);
     }
 }

@@ -65,8 +65,8 @@ final class Seats {
     }
 
     void commit(Seat seat, Receipt receipt) {
-        seat.pass = seat.pass.committedAs(receipt.generation());
-        Reason objection = rules.objection(seat.pass);
+        seat.generation = receipt.generation();
+        Reason objection = rules.objection(seat.pass());
         if (objection != null) {
             close(seat, objection);
         } else if (list(seat)) {
@@ -89,7 +89,7 @@ final class Seats {
             close(seat, Reason.OVERLOADED);
             return;
         }
-        seat.claim = roster.resume(seat.pass.room(), seat.pass.participant(), seat.pass.generation(), seat);
+        seat.claim = roster.resume(seat.audience.room, seat.participant, seat.generation, seat);
         setState(seat, Seat.State.SEATED);
         env.counters().get("takeovers_total").add(weight(seat));
     }
@@ -106,7 +106,7 @@ final class Seats {
         if (seat.claim != null) {
             seat.claim.release();
         }
-        seat.audience.seats.remove(seat.pass.participant(), seat);
+        seat.audience.seats.remove(seat);
         audiences.release(seat.audience);
         seat.onClosed(reason);
     }
@@ -121,7 +121,7 @@ final class Seats {
         } else if (change.entry() instanceof RemovedParticipant removed) {
             Audience audience = audiences.find(removed.room());
             Seat seat = audience == null ? null : audience.seats.get(removed.participant());
-            if (seat != null && rules.isRemoved(seat.pass)) {
+            if (seat != null && rules.isRemoved(seat.pass())) {
                 close(seat, Reason.REMOVED);
             }
         }
@@ -145,7 +145,7 @@ final class Seats {
                 visit(seat, leftMs <= 0, nowNs);
             }
             if (seat.state == Seat.State.SEATED && moves > 0) {
-                boolean leaveCell = rules.mustLeaveCell(seat.pass.room());
+                boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
                 if (leaveCell || drainByMs != 0) {
                     seat.askToMove(leaveCell);
                     moves--;
@@ -160,7 +160,7 @@ final class Seats {
     private void visit(Seat seat, boolean drainIsOver, long nowNs) {
         if (seat.audience.ended) {
             close(seat, Reason.ROOM_ENDED);
-        } else if (roundsToCheckRemovals >= 0 && rules.isRemoved(seat.pass)) {
+        } else if (roundsToCheckRemovals >= 0 && rules.isRemoved(seat.pass())) {
             close(seat, Reason.REMOVED);
         } else if (drainIsOver) {
             close(seat, Reason.DRAINING);
@@ -171,22 +171,22 @@ final class Seats {
 
     /** Makes this the participant's one seat here, unless a later join already holds that. */
     private boolean list(Seat seat) {
-        Seat other = seat.audience.seats.get(seat.pass.participant());
-        if (other != null && other.pass.generation() > seat.pass.generation()) {
+        Seat other = seat.audience.seats.get(seat.participant);
+        if (other != null && other.generation > seat.generation) {
             close(seat, Reason.REPLACED);
             return false;
         }
         if (other != null) {
             // An equal generation is the same listener, which has given the older session up.
-            close(other, other.pass.generation() < seat.pass.generation() ? Reason.REPLACED : null);
+            close(other, other.generation < seat.generation ? Reason.REPLACED : null);
         }
-        seat.audience.seats.put(seat.pass.participant(), seat);
+        seat.audience.seats.put(seat);
         return true;
     }
 
     /** A canary takes no seat from a listener, and is not counted as one. */
     private static int weight(Seat seat) {
-        return seat.pass.isCanary() ? 0 : 1;
+        return seat.pass().isCanary() ? 0 : 1;
     }
 
     private void setState(Seat seat, Seat.State state) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Listeners of one room who are sent the same body, one after another. A wave is the unit of encryption and of
@@ -19,8 +20,8 @@ final class Wave {
 
     final List<RemoteSeat> seats = new ArrayList<>();
 
-    /** In the order of the seats. */
-    final Recipients recipients = new Recipients();
+    /** In the order of the seats. Standbys are sent to too seldom to be worth a copy. */
+    final @Nullable Recipients recipients;
 
     /** The index in the backlog of the first frame that it has not been sent. */
     long next;
@@ -44,6 +45,7 @@ final class Wave {
         this.broadcast = broadcast;
         this.kind = kind;
         this.phase = phase;
+        recipients = kind == Kind.STANDING_BY ? null : new Recipients();
     }
 
     void add(RemoteSeat seat) {
@@ -55,7 +57,9 @@ final class Wave {
 
     /** Takes note of a seat's address. */
     void refresh(RemoteSeat seat) {
-        recipients.set(seat.indexInWave, seat);
+        if (recipients != null) {
+            recipients.set(seat.indexInWave, seat);
+        }
     }
 
     void remove(RemoteSeat seat) {

@@ -10,17 +10,27 @@ public final class ReplayWindow {
     }
 
     public boolean isNew(long number) {
-        long behind = highest - number;
-        return number >= 0 && (behind < 0 || (behind < Long.SIZE && (seen >>> behind & 1) == 0));
+        return isNew(highest, seen, number);
     }
 
     /** Takes a new number. Call it only for what has proved authentic, since it may move the window. */
     public void add(long number) {
+        seen = seenWith(highest, seen, number);
+        highest = Math.max(highest, number);
+    }
+
+    // The same for a Session, which keeps the two words in its own object.
+
+    static boolean isNew(long highest, long seen, long number) {
+        long behind = highest - number;
+        return number >= 0 && (behind < 0 || (behind < Long.SIZE && (seen >>> behind & 1) == 0));
+    }
+
+    static long seenWith(long highest, long seen, long number) {
         long ahead = number - highest;
-        if (ahead > 0) {
-            seen = ahead >= Long.SIZE ? 0 : seen << ahead;
-            highest = number;
+        if (ahead <= 0) {
+            return seen | 1L << -ahead;
         }
-        seen |= 1L << (highest - number);
+        return ahead >= Long.SIZE ? 1 : seen << ahead | 1;
     }
 }

@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +18,33 @@ public final class Session {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     private final long id;
-    private final byte[] sendKey;
-    private final byte[] receiveKey;
-    private final ReplayWindow received = new ReplayWindow();
+
+    // Keys and replay window are fields here. As three more objects they took 64 bytes more, and three cache misses.
+    private final long sendKey0;
+    private final long sendKey1;
+    private final long sendKey2;
+    private final long sendKey3;
+    private final long receiveKey0;
+    private final long receiveKey1;
+    private final long receiveKey2;
+    private final long receiveKey3;
+    private long highestReceived;
+    private long received = 1; // the hello's counter is 0
+
     private Address peer;
     private long sent;
 
     Session(long id, Address peer, byte[] sendKey, byte[] receiveKey) {
         this.id = id;
         this.peer = peer;
-        this.sendKey = sendKey;
-        this.receiveKey = receiveKey;
-        received.add(0); // the hello's
+        sendKey0 = Pack.littleEndianToLong(sendKey, 0);
+        sendKey1 = Pack.littleEndianToLong(sendKey, 8);
+        sendKey2 = Pack.littleEndianToLong(sendKey, 16);
+        sendKey3 = Pack.littleEndianToLong(sendKey, 24);
+        receiveKey0 = Pack.littleEndianToLong(receiveKey, 0);
+        receiveKey1 = Pack.littleEndianToLong(receiveKey, 8);
+        receiveKey2 = Pack.littleEndianToLong(receiveKey, 16);
+        receiveKey3 = Pack.littleEndianToLong(receiveKey, 24);
     }
 
     public long id() {
@@ -53,8 +69,9 @@ public final class Session {
         if (message.length() > Datagram.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("a message of " + message.length() + " bytes does not fit a datagram");
         }
-        Writer out = SCRATCH.get().out.clear().u8(Datagram.SEALED).u64(id).u64(++sent);
-        Aead.seal(sendKey, sent, out, message.array(), message.length());
+        Scratch scratch = SCRATCH.get();
+        Writer out = scratch.out.clear().u8(Datagram.SEALED).u64(id).u64(++sent);
+        Aead.seal(scratch.key(sendKey0, sendKey1, sendKey2, sendKey3), sent, out, message.array(), message.length());
         env.send(to, out.array(), out.length());
     }
 
@@ -66,10 +83,13 @@ public final class Session {
     public @Nullable Reader open(Reader datagram) {
         long counter = datagram.u64();
         Scratch scratch = SCRATCH.get();
-        if (!received.isNew(counter) || !Aead.open(receiveKey, counter, datagram, scratch.plain)) {
+        byte[] key = scratch.key(receiveKey0, receiveKey1, receiveKey2, receiveKey3);
+        if (!ReplayWindow.isNew(highestReceived, received, counter)
+                || !Aead.open(key, counter, datagram, scratch.plain)) {
             return null;
         }
-        received.add(counter);
+        received = ReplayWindow.seenWith(highestReceived, received, counter);
+        highestReceived = Math.max(highestReceived, counter);
         return scratch.in.wrap(scratch.plain.array(), scratch.plain.length());
     }
 
@@ -77,5 +97,14 @@ public final class Session {
         final Writer out = new Writer();
         final Writer plain = new Writer();
         final Reader in = new Reader(new byte[0]);
+        private final byte[] key = new byte[Keys.BYTES];
+
+        byte[] key(long word0, long word1, long word2, long word3) {
+            Pack.longToLittleEndian(word0, key, 0);
+            Pack.longToLittleEndian(word1, key, 8);
+            Pack.longToLittleEndian(word2, key, 16);
+            Pack.longToLittleEndian(word3, key, 24);
+            return key;
+        }
     }
 }
