@@ -49,8 +49,12 @@ all three steps on its first session. A link without that proof is cut at `retir
 
 Raft's connections belong to gRPC, which gives no handle on them, and TLS resumption might skip our check. So a member
 restarts its Ratis server in place. The trap was the rule for a member that starts: after revoking one of three, the other
-two would have waited for it for ever. The process has stayed up and its disk has forgotten nothing, so it keeps its gate.
+two would have waited for it for ever. The process has stayed up, so it remembers what it promised and need not ask.
 This costs an election at each step.
+
+At first it simply kept its open gate, on the belief that the disk of a running member forgets nothing. A review showed otherwise: reopening is when
+a file that rotted long ago is first read and cut back. With the leader away, such a member and one that was behind elected a leader without an
+acknowledged write (`LostDiskTest`). Now the gate opens only if the log on disk reaches the last entry that the member remembers syncing, and never for a second vote in its last term.
 
 ## Left as it is
 

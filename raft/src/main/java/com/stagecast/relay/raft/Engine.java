@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.raft.gate.Memory;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.gate.Standing.Disk;
 import com.stagecast.relay.raft.net.Call;
@@ -256,6 +257,16 @@ final class Engine implements AutoCloseable {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Closes first, since until then this member may go on voting and acknowledging. */
+    Memory retire() throws IOException {
+        long termOfLog = lastSynced().getTerm();
+        close();
+        return new Memory(
+                gate.isCaughtUp(),
+                Math.max(info().getCurrentTerm(), gate.minimumTerm()),
+                TermIndex.valueOf(termOfLog, log().getFlushIndex()));
     }
 
     @Override

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.raft.gate.Memory;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.GrpcLog;
@@ -118,14 +119,13 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         try {
             do {
                 try {
-                    Gate gate = setup.tuning().gate().get();
-                    while (live(state, gate)) {
+                    Memory memory = live(state, Memory.NONE);
+                    while (closing.getCount() > 0) {
                         LOG.info(
                                 "{} reconnects to {} under its new keys",
                                 setup.name(),
                                 setup.group().name());
-                        // The process has stayed up, so its disk has forgotten nothing, and it need not ask the others.
-                        gate = gate.isCaughtUp() ? gate : setup.tuning().gate().get();
+                        memory = live(state, memory);
                     }
                 } catch (UnusableDataException | BindException e) {
                     throw e;
@@ -143,12 +143,12 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    /** Returns whether it ended because the keys have changed, which no connection that is open may outlive. */
-    private boolean live(Replica state, Gate gate) throws IOException, InterruptedException {
+    /** Returns when this member is closed, or when the keys have changed, which no connection that is open may outlive. */
+    private Memory live(Replica state, Memory memory) throws IOException, InterruptedException {
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
-            repair(directory);
+            Gate gate = memory.gateFor(repair(directory).last(), setup.tuning().gate());
             requireFreePort();
             try (Engine engine = new Engine(setup, gate, tls, directory, state, proposals, () -> backup(state))) {
                 engine.start();
@@ -160,7 +160,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
                     throw new IOException(engine.fault.join());
                 }
-                return closing.getCount() > 0;
+                return closing.getCount() > 0 ? engine.retire() : Memory.NONE;
             } finally {
                 running = null;
                 setup.counters().get("log_caught_up").set(0);
@@ -169,8 +169,9 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    private void repair(DataDirectory directory) throws IOException {
-        for (String finding : Repair.run(directory).findings()) {
+    private Repair.Contents repair(DataDirectory directory) throws IOException {
+        Repair.Contents contents = Repair.run(directory);
+        for (String finding : contents.findings()) {
             LOG.warn("{} of {} found damage: {}", setup.name(), setup.group().name(), finding);
             setup.counters().get("log_damaged_files_total").increment();
         }
@@ -178,6 +179,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
             throw new UnusableDataException(setup.path() + " is damaged and has no other member to catch up from: use "
                     + "`stagecast records restore`, or `stagecast records recover` to go on with what is left");
         }
+        return contents;
     }
 
     /** Ratis would bury the cause. */

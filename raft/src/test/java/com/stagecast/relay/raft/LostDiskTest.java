@@ -2,6 +2,7 @@ package com.stagecast.relay.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.raft.gate.Gate;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +64,27 @@ class LostDiskTest {
             }
             group.reconnect(leader);
             return group.leader().lines();
+        }
+    }
+
+    @Test
+    void doesNotTrustALogThatRottedWhileItsMemberRanAndIsReopenedForNewKeys() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.settledLines();
+            group.isolate("m0");
+            String leader = group.write("acknowledged").name;
+            group.isolate(leader);
+            TestMember victim = group.get(leader.equals("m1") ? "m2" : "m1");
+            for (Path file : Disks.files(group.disk(victim.name), "log_.*")) {
+                Disks.corrupt(file, 0.3);
+            }
+            victim.keys.replace(new KeySet(1, victim.keys.current().trusted(), List.of(), List.of()));
+            TestGroup.await("the damage to be found", () -> victim.counter("log_damaged_files_total") > 0);
+            group.reconnect("m0");
+
+            assertThat(group.electsSoon()).isFalse();
+            group.reconnect(leader);
+            assertThat(group.leader().lines()).contains("acknowledged");
         }
     }
 

@@ -27,8 +27,13 @@ public final class Gate {
 
     /** A gate that trusts the disk, as plain Raft does. Tests use it to show what the gate prevents. */
     public static Gate trusting() {
+        return openAfter(-1);
+    }
+
+    /** For a member that knows its log to be whole, and that it has not voted in a term after this one. */
+    static Gate openAfter(long term) {
         Gate gate = new Gate();
-        gate.floor = new Floor(-1, Standing.NOTHING, true);
+        gate.floor = new Floor(term, Standing.NOTHING, true);
         gate.caughtUp = true;
         return gate;
     }

@@ -42,6 +42,19 @@ class GateTest {
     }
 
     @Test
+    void opensAtOnceOnlyOverADiskThatHoldsAllItsMemberRemembersAndNeverVotesTwice() {
+        Memory memory = new Memory(true, 3, entry(2, 9));
+
+        Gate reopened = memory.gateFor(entry(2, 9), Gate::new);
+        assertThat(reopened.isCaughtUp()).isTrue();
+        assertThat(reopened.allowsVote(false, 3, LONGEST)).isFalse();
+        assertThat(reopened.allowsVote(false, 4, LONGEST)).isTrue();
+        assertThat(memory.gateFor(entry(2, 8), Gate::new).hasFloor()).isFalse();
+        assertThat(memory.gateFor(entry(1, 12), Gate::new).hasFloor()).isFalse();
+        assertThat(Memory.NONE.gateFor(LONGEST, Gate::new).hasFloor()).isFalse();
+    }
+
+    @Test
     void isCaughtUpOnceItsOwnDiskHasReachedTheFloor() {
         twice(Duration.ZERO, follower("b", 2, 9), follower("c", 2, 7));
 
