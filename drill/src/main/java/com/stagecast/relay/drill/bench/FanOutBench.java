@@ -4,6 +4,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.config.VoiceTuning;
 import java.io.IOException;
@@ -19,6 +20,9 @@ final class FanOutBench {
 
     /** The server goes on sending to listeners who have vanished for at least this long, and a second more. */
     private static final long SEND_ONLY_NS = Request.LEASE_MS * Timing.MS * 2 / 5;
+
+    /** A server remembers a handshake's number for as long as its cookie is good, whether or not the listener stays. */
+    private static final long HANDSHAKES_KEPT_NS = 2 * Acceptor.COOKIE_PERIOD_NS + Timing.SECOND;
 
     private final Trial trial;
     private final Testbed testbed;
@@ -68,7 +72,7 @@ final class FanOutBench {
 
     private Held heldWith(Crowd crowd, int listeners) throws IOException {
         crowd.join(listeners, trial.rooms(), SEATED_PER_SECOND);
-        Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND); // until the handshakes are forgotten
+        Testbed.sleepUntil(System.nanoTime() + HANDSHAKES_KEPT_NS);
         Scrape scrape = testbed.scrape(Testbed.SERVER);
         return new Held(
                 scrape.sum("listeners"), scrape.sum("standbys"), (double) testbed.liveHeapBytes(Testbed.SERVER));

@@ -3,16 +3,20 @@ package com.stagecast.relay.media.roster;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.wire.Reason;
+import org.jspecify.annotations.Nullable;
 
 /** A voice server's hold on one seat, from the start of a join until it is released. */
 public final class Claim {
-    final Seat seat;
     final Holder holder;
-    final long startedNs;
     long generation;
     State state;
 
-    private final Roster roster;
+    /** A later claim on the same seat, as when a listener joins again. */
+    @Nullable
+    Claim next;
+
+    private final long room;
+    private final String participant;
 
     enum State {
         COMMITTING,
@@ -33,17 +37,15 @@ public final class Claim {
         void onReplaced();
     }
 
-    Claim(Roster roster, Seat seat, long generation, State state, Holder holder, long startedNs) {
-        this.roster = roster;
-        this.seat = seat;
+    Claim(Seat seat, long generation, State state, Holder holder) {
+        room = seat.room();
+        participant = seat.participant();
         this.generation = generation;
         this.state = state;
         this.holder = holder;
-        this.startedNs = startedNs;
     }
 
-    /** Gives the seat up. Doing so again changes nothing. */
-    public void release() {
-        roster.release(this);
+    Seat seat() {
+        return new Seat(room, participant);
     }
 }

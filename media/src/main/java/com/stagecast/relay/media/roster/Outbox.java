@@ -15,12 +15,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +40,16 @@ final class Outbox {
     private final Env env;
     private final Mesh mesh;
     private final Seats seats;
-    private final SequencedSet<Seat> changed = new LinkedHashSet<>();
-    private final Set<Seat> told = new HashSet<>();
+
+    /** With each, whether the directory was last told that it is claimed. Of any other seat it was told the truth. */
+    private final SequencedMap<Seat, Boolean> changed = new LinkedHashMap<>();
+
     private final Deque<Batch> unanswered = new ArrayDeque<>();
     private final Map<Long, List<Long>> earlyAnswers = new HashMap<>();
     private final Writer out = new Writer();
     private @Nullable Link leader;
     private long availableUntilNs;
+    private int toldClaimed;
     private long nonce;
     private long tenure;
     private long lastNumber;
@@ -80,11 +81,12 @@ final class Outbox {
         return env.nowNs() < availableUntilNs;
     }
 
-    void changed(Seat seat) {
-        if (seats.generation(seat) == 0 && !told.contains(seat)) {
+    void changed(Seat seat, boolean wasClaimed) {
+        boolean told = changed.getOrDefault(seat, wasClaimed);
+        if (seats.generation(seat) == 0 && !told) {
             changed.remove(seat);
         } else {
-            changed.add(seat);
+            changed.put(seat, told);
         }
     }
 
@@ -110,7 +112,7 @@ final class Outbox {
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());
-            env.counters().get("directory_claims").set(told.size());
+            env.counters().get("directory_claims").set(toldClaimed);
         }
         if (!unanswered.isEmpty() && now >= resendAtNs) {
             resendAtNs = now + RESEND_NS;
@@ -169,9 +171,9 @@ final class Outbox {
         nonce = env.random().nextLong();
         unanswered.clear();
         earlyAnswers.clear();
-        told.clear();
+        toldClaimed = 0;
         changed.clear();
-        seats.all().forEach(changed::add);
+        seats.all().forEach(seat -> changed.put(seat, false));
         send(new DirectoryMessage.Open(nonce));
     }
 
@@ -183,17 +185,14 @@ final class Outbox {
         List<Seat.At> taken = new ArrayList<>();
         int bytes = 0;
         while (!changed.isEmpty()) {
-            bytes += DirectoryMessage.bytesOf(changed.getFirst());
+            Seat seat = changed.firstEntry().getKey();
+            bytes += DirectoryMessage.bytesOf(seat);
             if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
                 break;
             }
-            Seat seat = changed.removeFirst();
+            boolean told = changed.pollFirstEntry().getValue();
             long generation = seats.generation(seat);
-            if (generation == 0) {
-                told.remove(seat);
-            } else {
-                told.add(seat);
-            }
+            toldClaimed += (generation == 0 ? 0 : 1) - (told ? 1 : 0);
             taken.add(seat.at(generation));
         }
         return taken;

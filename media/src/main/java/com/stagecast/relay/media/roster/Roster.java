@@ -15,10 +15,8 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +38,8 @@ public final class Roster {
     private final Catalog catalog;
     private final Outbox outbox;
     private final Peers peers;
-    private final Map<Seat, List<Claim>> claims = new LinkedHashMap<>();
-    private final SequencedSet<Claim> committing = new LinkedHashSet<>();
+    private final ClaimTable claims = new ClaimTable();
+    private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
     private List<Claim> toSign = new ArrayList<>();
     private int signing;
     private long fedUntilNs = Long.MAX_VALUE;
@@ -54,12 +52,12 @@ public final class Roster {
         outbox = new Outbox(env, mesh, new Outbox.Seats() {
             @Override
             public Iterable<Seat> all() {
-                return claims.keySet();
+                return claims.seats();
             }
 
             @Override
             public long generation(Seat seat) {
-                return highestGeneration(seat);
+                return claims.highestGeneration(seat);
             }
 
             @Override
@@ -85,13 +83,17 @@ public final class Roster {
     public Claim join(long room, String participant, @Nullable Receipt shown, long begunNs, Claim.Holder holder) {
         Seat seat = new Seat(room, participant);
         long begun = clock() - (env.nowNs() - begunNs) / 1000;
-        long generation = Math.max(begun + env.random().nextInt(1000), highestGeneration(seat) + 1);
+        long generation = Math.max(begun + env.random().nextInt(1000), claims.highestGeneration(seat) + 1);
         // A receipt from the past, as nearly all are, changes nothing, and so is not worth its signature check.
         if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
             generation = shown.generation() + 1;
         }
         Claim claim = add(seat, generation, isCanary(seat) ? Claim.State.SIGNING : Claim.State.COMMITTING, holder);
-        (isCanary(seat) ? toSign : committing).add(claim);
+        if (isCanary(seat)) {
+            toSign.add(claim);
+        } else {
+            committingSinceNs.put(claim, env.nowNs());
+        }
         return claim;
     }
 
@@ -107,7 +109,7 @@ public final class Roster {
 
     /** How many joins are waiting for their receipts. */
     public int joining() {
-        return committing.size() + toSign.size() + signing;
+        return committingSinceNs.size() + toSign.size() + signing;
     }
 
     /** A server without a feed is offered to nobody. */
@@ -122,8 +124,9 @@ public final class Roster {
     /** Sends what is due, and returns when to call again. */
     public long onTick() {
         long now = env.nowNs();
-        while (!committing.isEmpty() && now - committing.getFirst().startedNs >= JOIN_TIMEOUT_NS) {
-            refuse(committing.getFirst(), Reason.UNAVAILABLE, "timeout");
+        while (!committingSinceNs.isEmpty()
+                && now - committingSinceNs.firstEntry().getValue() >= JOIN_TIMEOUT_NS) {
+            refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         if (!toSign.isEmpty()) {
             sign();
@@ -132,26 +135,28 @@ public final class Roster {
         return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable()));
     }
 
-    void release(Claim claim) {
+    /** Gives a seat up. Doing so again changes nothing. */
+    public void release(Claim claim) {
         if (claim.state == Claim.State.RELEASED) {
             return;
         }
         claim.state = Claim.State.RELEASED;
-        if (isCanary(claim.seat)) {
+        if (isCanary(claim.seat())) {
             return;
         }
-        committing.remove(claim);
-        claims.computeIfPresent(claim.seat, (_, all) -> all.remove(claim) && all.isEmpty() ? null : all);
-        peers.count(claim.seat.room(), -1);
-        outbox.changed(claim.seat);
+        committingSinceNs.remove(claim);
+        claims.remove(claim);
+        peers.count(claim.seat().room(), -1);
+        outbox.changed(claim.seat(), true);
     }
 
     private Claim add(Seat seat, long generation, Claim.State state, Claim.Holder holder) {
-        Claim claim = new Claim(this, seat, generation, state, holder, env.nowNs());
+        Claim claim = new Claim(seat, generation, state, holder);
         if (!isCanary(seat)) {
-            claims.computeIfAbsent(seat, _ -> new ArrayList<>(1)).add(claim);
+            boolean wasClaimed = claims.highestGeneration(seat) != 0;
+            claims.add(claim);
             peers.count(seat.room(), 1);
-            outbox.changed(seat);
+            outbox.changed(seat, wasClaimed);
         }
         return claim;
     }
@@ -175,25 +180,17 @@ public final class Roster {
         return genuine;
     }
 
-    private long highestGeneration(Seat seat) {
-        long highest = 0;
-        for (Claim claim : claims.getOrDefault(seat, List.of())) {
-            highest = Math.max(highest, claim.generation);
-        }
-        return highest;
-    }
-
     private void settle(Seat.At asked, long verdict) {
         if (verdict > asked.generation()) {
             yieldTo(asked.seat().at(verdict));
             return;
         }
-        for (Claim claim : List.copyOf(claims.getOrDefault(asked.seat(), List.of()))) {
+        for (Claim claim : claims.on(asked.seat())) {
             if (claim.state == Claim.State.COMMITTING && claim.generation == asked.generation()) {
                 if (verdict == DirectoryMessage.Committed.FULL) {
                     refuse(claim, Reason.OVERLOADED, "directory_full");
                 } else {
-                    committing.remove(claim);
+                    committingSinceNs.remove(claim);
                     claim.state = Claim.State.SIGNING;
                     toSign.add(claim);
                 }
@@ -206,7 +203,7 @@ public final class Roster {
 
     /** Ends the claims on a seat that are below a committed generation. */
     private void yieldTo(Seat.At winner) {
-        for (Claim claim : List.copyOf(claims.getOrDefault(winner.seat(), List.of()))) {
+        for (Claim claim : claims.on(winner.seat())) {
             if (claim.generation >= winner.generation() || claim.state == Claim.State.RELEASED) {
                 continue;
             }
@@ -216,7 +213,7 @@ public final class Roster {
                 claim.holder.onReplaced();
             } else if (claim.state == Claim.State.COMMITTING && isFromAFasterClock(winner, claim)) {
                 claim.generation = winner.generation() + 1;
-                outbox.changed(claim.seat);
+                outbox.changed(claim.seat(), true);
             } else {
                 refuse(claim, Reason.UNAVAILABLE, "overtaken"); // A client that is still there retries, and wins.
             }
@@ -225,7 +222,7 @@ public final class Roster {
 
     /** A generation that lies in our future is no sign that its join came after this one. */
     private boolean isFromAFasterClock(Seat.At winner, Claim claim) {
-        return winner.generation() > clock() + 1000 && highestGeneration(claim.seat) < winner.generation();
+        return winner.generation() > clock() + 1000 && claims.highestGeneration(claim.seat()) < winner.generation();
     }
 
     private void refuse(Claim claim, Reason reason, String cause) {
@@ -239,7 +236,7 @@ public final class Roster {
         toSign = new ArrayList<>();
         signing += batch.size();
         List<Seat.At> seats =
-                batch.stream().map(claim -> claim.seat.at(claim.generation)).toList();
+                batch.stream().map(claim -> claim.seat().at(claim.generation)).toList();
         env.offload(() -> seats.stream().map(this::receipt).toList(), receipts -> {
             signing -= batch.size();
             env.counters().get("commits_total").add(batch.size());

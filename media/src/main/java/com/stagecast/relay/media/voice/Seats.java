@@ -104,7 +104,7 @@ final class Seats {
         }
         setState(seat, Seat.State.CLOSED);
         if (seat.claim != null) {
-            seat.claim.release();
+            roster.release(seat.claim);
         }
         seat.audience.seats.remove(seat);
         audiences.release(seat.audience);

@@ -1,0 +1,55 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.Index;
+import com.stagecast.relay.core.directory.Seat;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One server's claims, by seat. Nearly every seat has just one, so any more hang from the first. */
+final class ClaimTable {
+    private final Index<Seat, Claim> firsts = new Index<>(Claim.class, Claim::seat);
+
+    List<Seat> seats() {
+        return firsts.stream().map(Claim::seat).toList();
+    }
+
+    /** A copy, oldest first. */
+    List<Claim> on(Seat seat) {
+        List<Claim> all = new ArrayList<>(1);
+        for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
+            all.add(claim);
+        }
+        return all;
+    }
+
+    /** 0 if the seat is not claimed. */
+    long highestGeneration(Seat seat) {
+        long highest = 0;
+        for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
+            highest = Math.max(highest, claim.generation);
+        }
+        return highest;
+    }
+
+    void add(Claim claim) {
+        List<Claim> earlier = on(claim.seat());
+        if (earlier.isEmpty()) {
+            firsts.put(claim);
+        } else {
+            earlier.getLast().next = claim;
+        }
+    }
+
+    void remove(Claim claim) {
+        List<Claim> all = on(claim.seat());
+        int at = all.indexOf(claim);
+        if (at > 0) {
+            all.get(at - 1).next = claim.next;
+        } else if (claim.next != null) {
+            firsts.put(claim.next);
+        } else {
+            firsts.remove(claim);
+        }
+        claim.next = null;
+    }
+}
