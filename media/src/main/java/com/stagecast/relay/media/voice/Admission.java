@@ -188,7 +188,7 @@ final class Admission {
 
     private void commit(Unfed join, long nowNs) {
         Seat seat = join.seat();
-        if (seat.state != Seat.State.JOINING) {
+        if (seat.state() != Seat.State.JOINING) {
             return;
         }
         boolean settled = join.receipt() == null || nowNs - seat.audience.outageNs >= AFTER_OUTAGE_NS;

@@ -106,7 +106,7 @@ public final class LocalListeners {
             }
             if (admission.standBy(pass, this) instanceof LocalSeat standby) {
                 seats.takeOver(standby);
-                if (standby.state == Seat.State.SEATED) {
+                if (standby.state() == Seat.State.SEATED) {
                     standby.announce();
                 }
             }

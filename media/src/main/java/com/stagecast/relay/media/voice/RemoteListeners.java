@@ -40,6 +40,7 @@ final class RemoteListeners implements Guests {
     final Seats seats;
     final FanOut fanOut;
     final Standbys standbys;
+    final AddressChecks addressChecks;
 
     private final NodeContext context;
     private final Admission admission;
@@ -72,6 +73,7 @@ final class RemoteListeners implements Guests {
         this.fanOut = fanOut;
         this.standbys = standbys;
         this.door = door;
+        addressChecks = new AddressChecks(env.random());
         steppedNs = env.nowNs();
     }
 
@@ -156,6 +158,7 @@ final class RemoteListeners implements Guests {
 
     void forget(Session session, @Nullable Reason reason) {
         bySession.remove(session.id());
+        addressChecks.forget(session.id());
         if (reason != null) {
             sayFarewell(session, reason);
         }

@@ -45,14 +45,11 @@ final class RemoteSeat extends Seat {
     private long missedAtNs;
     private long queueReportedNs;
     private boolean wantsRepeats;
-    private @Nullable Challenge challenge;
     private @Nullable Link standby;
     private int standbySessions;
 
     /** When the hello came, and what a repeat of it is told. */
     private record Greeting(long helloNs, Reply answer) {}
-
-    private record Challenge(Address to, long nonce) {}
 
     RemoteSeat(RemoteListeners server, Pass pass, Session session, long helloNs) {
         super(server.seats, pass);
@@ -99,7 +96,7 @@ final class RemoteSeat extends Seat {
     void onRequest(Address from, Request request, long nowNs) {
         if (request instanceof Request.Leave) {
             seats().close(this, null);
-        } else if (state == State.JOINING) {
+        } else if (state() == State.JOINING) {
             server.env.counters().dropped("not_seated").increment();
         } else if (server.isReadingBacklog(nowNs)) {
             server.env.counters().dropped("waited_out_a_stall").increment();
@@ -135,7 +132,7 @@ final class RemoteSeat extends Seat {
         if (nowNs >= leaseEndNs) {
             server.env.counters().get("leases_expired_total").increment();
             seats().close(this, null);
-        } else if (state == State.STANDING_BY) {
+        } else if (state() == State.STANDING_BY) {
             place(nowNs);
         } else if (!hasGoodStandby()) {
             Reply.Standby advice = chooseStandby("");
@@ -159,15 +156,15 @@ final class RemoteSeat extends Seat {
         greeting = null;
         leaseEndNs = nowNs + LEASE_NS;
         wantsRepeats = ping.wantsRepeats();
-        if (ping.wantsSeat() && state == State.STANDING_BY) {
+        if (ping.wantsSeat() && state() == State.STANDING_BY) {
             seats().takeOver(this);
         }
-        if (state == State.CLOSED) {
+        if (state() == State.CLOSED) {
             return;
         }
         place(nowNs);
         Reply.Standby advice = null;
-        if (state == State.SEATED) {
+        if (state() == State.SEATED) {
             onLossReport(ping.missed(), nowNs);
             if (standby == null || !standby.node().equals(ping.standby())) {
                 setStandby(server.standbys.linkTo(ping.standby()));
@@ -200,7 +197,7 @@ final class RemoteSeat extends Seat {
     private void onQueueReport(int queuedMs, long nowNs) {
         if (nowNs - queueReportedNs >= QueuePoll.REPORT_NS) {
             queueReportedNs = greeting == null ? nowNs : 0; // the first ping is not part of the rhythm
-            if (state == State.SEATED) {
+            if (state() == State.SEATED) {
                 server.fanOut.congestion.onQueueReport(queuedMs, nowNs);
             }
         }
@@ -229,19 +226,15 @@ final class RemoteSeat extends Seat {
 
     /** Nothing but a challenge goes to an address until it has answered one, however authentic the request. */
     private void onNewAddress(Address from, Request request) {
-        if (request instanceof Request.Proof(long nonce) && new Challenge(from, nonce).equals(challenge)) {
+        if (server.addressChecks.prove(session.id(), from, request)) {
             session.moveTo(from);
             if (wave != null) {
                 wave.refresh(this);
             }
-            challenge = null;
             server.env.counters().get("address_changes_total").increment();
-            return;
+        } else {
+            server.sendTo(session, from, server.addressChecks.challenge(session.id(), from));
         }
-        if (challenge == null || !from.equals(challenge.to())) {
-            challenge = new Challenge(from, server.env.random().nextLong());
-        }
-        server.sendTo(session, from, new Reply.Challenge(challenge.nonce()));
     }
 
     private void catchUp(Mark after, Mark upTo, long nowNs) {
@@ -252,7 +245,7 @@ final class RemoteSeat extends Seat {
         Wave before = wave;
         Wave.Kind playing = wantsRepeats ? Wave.Kind.REPEATING : Wave.Kind.PLAYING;
         audience.broadcast.place(
-                this, state == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
+                this, state() == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
         if (wave != before) {
             seats().audiences.wake(audience, nowNs);
         }

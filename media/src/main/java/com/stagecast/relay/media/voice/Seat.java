@@ -10,15 +10,17 @@ import org.jspecify.annotations.Nullable;
  * counting its standby, and 1 KiB for both: so a seat holds plain fields, and objects only for what passes.
  */
 abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat {
+    private static final State[] STATES = State.values();
+
     final Audience audience;
     final String participant;
     long generation;
-    State state = State.CLOSED;
 
     @Nullable
     Claim claim;
 
     private final long issuedAtMs;
+    private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
 
     enum State {
         /** A seat is reserved while the room's feed and the directory's commit are awaited. */
@@ -33,6 +35,14 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
         participant = pass.participant();
         generation = pass.generation();
         issuedAtMs = pass.issuedAtMs();
+    }
+
+    final State state() {
+        return STATES[state];
+    }
+
+    final void setState(State next) {
+        state = (byte) next.ordinal();
     }
 
     final Pass pass() {

@@ -96,11 +96,11 @@ final class Seats {
 
     /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
     void close(Seat seat, @Nullable Reason reason) {
-        if (seat.state == Seat.State.CLOSED) {
+        if (seat.state() == Seat.State.CLOSED) {
             return;
         }
         if (reason != null) {
-            count(seat.state == Seat.State.JOINING ? "refused_total:" : "ended_total:", reason);
+            count(seat.state() == Seat.State.JOINING ? "refused_total:" : "ended_total:", reason);
         }
         setState(seat, Seat.State.CLOSED);
         if (seat.claim != null) {
@@ -141,17 +141,17 @@ final class Seats {
         long moves = Math.max(MOVES_PER_SECOND, 4000L * round.size() / Math.max(1, leftMs)) * STEP_NS / Timing.SECOND;
         for (; visits > 0; visits--) {
             Seat seat = round.remove();
-            if (seat.state == Seat.State.SEATED || seat.state == Seat.State.STANDING_BY) {
+            if (seat.state() == Seat.State.SEATED || seat.state() == Seat.State.STANDING_BY) {
                 visit(seat, leftMs <= 0, nowNs);
             }
-            if (seat.state == Seat.State.SEATED && moves > 0) {
+            if (seat.state() == Seat.State.SEATED && moves > 0) {
                 boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
                 if (leaveCell || drainByMs != 0) {
                     seat.askToMove(leaveCell);
                     moves--;
                 }
             }
-            if (seat.state != Seat.State.CLOSED) {
+            if (seat.state() != Seat.State.CLOSED) {
                 round.add(seat);
             }
         }
@@ -190,12 +190,12 @@ final class Seats {
     }
 
     private void setState(Seat seat, Seat.State state) {
-        if (seat.state != Seat.State.CLOSED) {
-            byState[seat.state.ordinal()].add(-weight(seat));
+        if (seat.state() != Seat.State.CLOSED) {
+            byState[seat.state().ordinal()].add(-weight(seat));
         }
         if (state != Seat.State.CLOSED) {
             byState[state.ordinal()].add(weight(seat));
         }
-        seat.state = state;
+        seat.setState(state);
     }
 }
