@@ -10,7 +10,10 @@ public final class SendingOptions {
         XDP
     }
 
-    @Option(names = "--frames-per-datagram", paramLabel = "1|2|3|auto", description = "Default: auto.")
+    @Option(
+            names = "--frames-per-datagram",
+            paramLabel = "N|auto",
+            description = "1 to " + VoiceTuning.MOST_FRAMES + " (default: auto).")
     private String bundling = "auto";
 
     @Option(
@@ -20,8 +23,9 @@ public final class SendingOptions {
     private Transport transport = Transport.UDP;
 
     public int framesPerDatagram() {
-        if (!bundling.matches("[123]|auto")) {
-            throw new IllegalArgumentException("--frames-per-datagram must be 1, 2, 3 or auto");
+        if (!bundling.matches("[1-" + VoiceTuning.MOST_FRAMES + "]|auto")) {
+            throw new IllegalArgumentException(
+                    "--frames-per-datagram must be 1 to " + VoiceTuning.MOST_FRAMES + ", or auto");
         }
         return bundling.equals("auto") ? VoiceTuning.AUTO : Integer.parseInt(bundling);
     }

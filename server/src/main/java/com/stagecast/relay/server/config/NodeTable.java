@@ -68,7 +68,7 @@ final class NodeTable {
                 roles.contains(Role.VOICE) ? in.number("seats", ClusterFile.DEFAULT_SEATS, 1_000_000) : 0,
                 0);
         VoiceTuning tuning = new VoiceTuning(
-                in.numberOrAuto("frames_per_datagram", 6),
+                in.numberOrAuto("frames_per_datagram", VoiceTuning.MOST_FRAMES),
                 in.numberOrAuto("send_threads", 64),
                 in.text("xdp_interface", ""));
         return new NodeConfig(
