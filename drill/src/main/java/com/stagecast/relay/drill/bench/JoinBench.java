@@ -67,18 +67,25 @@ final class JoinBench {
         Reading spent = Reading.take(testbed, trial.serverCpus()).since(start);
         double received = received() - receivedBefore;
         Histogram waitsUs = new Histogram(2);
+        long arrived = 0;
+        long untold = 0;
         long lagNs = 0;
         for (Visitors section : sections) {
             Visitors.Heard heard = section.take();
+            arrived += heard.arrived();
+            untold += heard.untold();
             waitsUs.add(heard.waitsUs());
             lagNs = Math.max(lagNs, heard.lagNs());
         }
         return String.format(
                 Locale.ROOT,
-                "offered_per_s=%d joins_per_s=%.0f first_audio_p50_ms=%.0f first_audio_p99_ms=%.0f server_cores=%.2f"
+                "offered_per_s=%d arrived_per_s=%.0f joins_per_s=%.0f gave_up_untold=%d"
+                        + " first_audio_p50_ms=%.0f first_audio_p99_ms=%.0f server_cores=%.2f"
                         + " cpu_us_per_join=%.0f server_heap_mib=%.1f datagrams_per_offer=%.1f listener_lag_ms=%d%n",
                 rate,
+                arrived * 1e9 / spent.timeNs(),
                 waitsUs.getTotalCount() * 1e9 / spent.timeNs(),
+                untold,
                 waitsUs.getValueAtPercentile(50) / 1e3,
                 waitsUs.getValueAtPercentile(99) / 1e3,
                 (double) spent.serverNs() / spent.timeNs(),

@@ -8,9 +8,11 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import org.HdrHistogram.Histogram;
 
 /** One thread of real SDK listeners, each of which leaves when it hears a frame or runs out of patience. */
@@ -20,9 +22,16 @@ final class Visitors implements AutoCloseable {
     private final Swarm swarm;
     private final Relay relay;
     private Histogram waitsUs = new Histogram(2);
+    private long arrived;
+    private long untold;
 
-    /** How long those who heard had waited, and the longest that the thread fell behind. */
-    record Heard(Histogram waitsUs, long lagNs) {}
+    /**
+     * @param arrived how many the thread really started
+     * @param waitsUs how long those who heard had waited
+     * @param untold how many gave up without having been told that the server is overloaded
+     * @param lagNs the longest that the thread fell behind
+     */
+    record Heard(long arrived, Histogram waitsUs, long untold, long lagNs) {}
 
     Visitors(Swarm swarm, Relay relay) {
         this.swarm = swarm;
@@ -31,6 +40,7 @@ final class Visitors implements AutoCloseable {
 
     void arrive(String token) {
         swarm.post(() -> {
+            arrived++;
             SwarmClient client = swarm.open();
             client.start(new Visitor(client, token));
         });
@@ -39,7 +49,9 @@ final class Visitors implements AutoCloseable {
     /** What has happened since the last call. */
     Heard take() {
         return swarm.ask(() -> {
-                    Heard heard = new Heard(waitsUs, swarm.takeWorstLagNs());
+                    Heard heard = new Heard(arrived, waitsUs, untold, swarm.takeWorstLagNs());
+                    arrived = 0;
+                    untold = 0;
                     waitsUs = new Histogram(2);
                     return heard;
                 })
@@ -56,6 +68,7 @@ final class Visitors implements AutoCloseable {
         private final ListenerMachine listener;
         private final long startedNs;
         private boolean heard;
+        private boolean told;
 
         Visitor(SwarmClient client, String token) {
             this.client = client;
@@ -72,6 +85,11 @@ final class Visitors implements AutoCloseable {
         }
 
         @Override
+        public void onState(ListenerState state, Cause cause) {
+            told |= cause == Cause.OVERLOADED;
+        }
+
+        @Override
         public void onDatagram(Address from, Reader datagram) {
             listener.onDatagram(from, datagram);
         }
@@ -81,6 +99,7 @@ final class Visitors implements AutoCloseable {
             if (!heard && client.nowNs() < startedNs + PATIENCE_NS) {
                 return Math.min(listener.onTick(), startedNs + PATIENCE_NS);
             }
+            untold += heard || told ? 0 : 1;
             listener.leave();
             client.close();
             return Long.MAX_VALUE;
