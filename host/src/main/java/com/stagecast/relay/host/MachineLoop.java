@@ -34,6 +34,9 @@ public final class MachineLoop extends Loop implements Env {
     /** Bounds the time between ticks under a flood. */
     private static final int MAX_BATCHES_PER_TURN = 4;
 
+    /** A sender that is woken for a few answers takes a core from the key exchanges, so that is left to a busy loop. */
+    private static final double ANSWER_DIRECTLY_BELOW_LOAD = 0.7;
+
     private final Random random = new SecureRandom();
     private final Messages inbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
@@ -177,6 +180,9 @@ public final class MachineLoop extends Loop implements Env {
             }
         }
         runPosted();
+        if (super.load() < ANSWER_DIRECTLY_BELOW_LOAD) {
+            main.outlet().flushWithoutWaking();
+        }
         long dueNs = tick(main);
         for (Port port : extras) {
             dueNs = Math.min(dueNs, tick(port));

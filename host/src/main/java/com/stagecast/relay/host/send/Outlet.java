@@ -9,6 +9,9 @@ public interface Outlet extends AutoCloseable {
 
     void flush();
 
+    /** Sends what it holds from the caller's thread, wherever another of its threads would have to be woken for it. */
+    default void flushWithoutWaking() {}
+
     /** How busy the busiest of its own threads is, from 0 to 1. */
     default double load() {
         return 0;

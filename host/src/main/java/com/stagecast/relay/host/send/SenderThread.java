@@ -75,14 +75,22 @@ final class SenderThread {
         }
     }
 
-    /** Hands over what is pending, or takes it back and sends it directly if it is little and would overtake nothing. */
+    /** Hands over what is pending, unless it is so little that it is better taken back. */
     void flush(Outlet direct) {
+        if (added - published < WORTH_WAKING) {
+            takeBack(direct);
+        }
+        if (added > published) {
+            publish();
+        }
+    }
+
+    /** Sends what is pending directly, if it would overtake nothing. */
+    void takeBack(Outlet direct) {
         long first = published;
-        if (added - first < WORTH_WAKING && sent == first) {
+        if (sent == first) {
             sendRange(first, added, direct);
             added = first;
-        } else if (added > first) {
-            publish();
         }
     }
 

@@ -43,6 +43,14 @@ final class SenderThreads implements Outlet {
     }
 
     @Override
+    public void flushWithoutWaking() {
+        for (int i = 0; i < threads.size(); i++) {
+            threads.get(i).takeBack(direct);
+        }
+        direct.flush();
+    }
+
+    @Override
     public double load() {
         double busiest = 0;
         for (int i = 0; i < threads.size(); i++) {
