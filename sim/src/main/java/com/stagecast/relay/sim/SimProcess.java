@@ -11,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One thread with one socket in a {@link World}. Its monotonic clock starts anywhere and runs up to 100 ppm off. */
@@ -31,6 +33,8 @@ public final class SimProcess implements Env {
     private long clockOffsetNs;
     private long wallOffsetMs;
     private long tickAtNs = Long.MAX_VALUE;
+    private long workNs;
+    private long workDoneNs;
     private double load;
     private boolean paused;
     private boolean dead;
@@ -103,6 +107,11 @@ public final class SimProcess implements Env {
         load = share;
     }
 
+    /** Gives it one worker, which takes this long over each piece of work that is offloaded. */
+    public void setWorkNs(long eachNs) {
+        workNs = eachNs;
+    }
+
     @Override
     public long nowNs() {
         return clockOffsetNs + world.nowNs() + world.nowNs() / 1000 * driftPpm / 1000;
@@ -131,6 +140,16 @@ public final class SimProcess implements Env {
     @Override
     public void post(Runnable task) {
         world.after(0, () -> enter(task));
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> done) {
+        if (workNs == 0) {
+            Env.super.offload(work, done);
+        } else {
+            workDoneNs = Math.max(workDoneNs, world.nowNs()) + workNs;
+            world.after(workDoneNs - world.nowNs(), () -> enter(() -> done.accept(work.get())));
+        }
     }
 
     @Override

@@ -7,6 +7,9 @@ import com.stagecast.relay.protocol.wire.Reader;
 
 /** The part of a role that serves clients on the port that it shares with the {@link Mesh}. */
 public interface Guests {
+    /** Stands for the number of hellos being decrypted when the next would not be opened in time, however few they are. */
+    int TOO_MANY = 1 << 30;
+
     /**
      * Decides, before any costly work, whether to take another handshake.
      *
@@ -14,6 +17,11 @@ public interface Guests {
      * @return 0 to take it, or how long the client should stay away
      */
     long busyForNs(Caller caller, int opening);
+
+    /** A hello with a token that cannot be opened within this time is turned away, before any work on it. */
+    default long openWithinNs() {
+        return Long.MAX_VALUE;
+    }
 
     /** A client has said hello. It repeats itself until something is sent on the session. */
     void onHello(Acceptor.Hello hello);

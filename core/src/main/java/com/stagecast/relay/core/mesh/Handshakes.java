@@ -17,7 +17,9 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +28,26 @@ final class Handshakes {
     private static final String PURPOSE = "node hello";
     private static final int MAX_OPENING_NODES = 64;
 
+    /** Enough to keep them busy. The rest wait here, so that tickets and the later steps of a join go ahead of them. */
+    private static final int MAX_TOKENS_AT_WORKERS = 16;
+
     private final Env env;
     private final Keyring keyring;
     private final Role role;
     private final Acceptor acceptor;
     private final Consumer<Arrival> onNode;
     private final int[] opening = new int[Caller.values().length];
+
+    /** Hellos with a token. They count as opening, so the guests bound them. */
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+    private long lastAtWorkersNs;
     private @Nullable KeySet keysInForce;
 
     /** A node that has proved who it is, and may dial us. */
     record Arrival(Credential credential, Role role, Session session) {}
+
+    private record Waiting(Address from, long id, Acceptor.Knock knock, long sinceNs) {}
 
     Handshakes(NodeContext context, Role role, Consumer<Arrival> onNode) {
         this.env = context.env();
@@ -75,10 +87,41 @@ final class Handshakes {
             opening[knock.caller().ordinal()]++;
             if (guests == null || knock.caller() == Caller.NODE) {
                 env.offload(() -> Optional.ofNullable(knock.open()).map(this::identify), finish(knock, onNode));
-            } else {
+            } else if (knock.caller() == Caller.TICKET) {
                 env.offload(() -> Optional.ofNullable(knock.open()), finish(knock, guests::onHello));
+            } else {
+                waiting.add(new Waiting(from, id, knock, env.nowNs()));
+                openWaiting(guests);
             }
         }
+    }
+
+    /** Without the limit on waiting, a slow worker would spend all its time on clients who have given up. */
+    private void openWaiting(Guests guests) {
+        long nowNs = env.nowNs();
+        while (!waiting.isEmpty() && nowNs - waiting.element().sinceNs() + timeToOpenNs(0) > guests.openWithinNs()) {
+            Waiting late = waiting.remove();
+            opening[Caller.TOKEN.ordinal()]--;
+            late.knock().release();
+            turnAway(late.from(), late.id(), guests.busyForNs(Caller.TOKEN, Guests.TOO_MANY));
+        }
+        while (!waiting.isEmpty() && tokensAtWorkers() < MAX_TOKENS_AT_WORKERS) {
+            Acceptor.Knock knock = waiting.remove().knock();
+            env.offload(() -> Optional.ofNullable(knock.open()), opened -> {
+                lastAtWorkersNs = env.nowNs() - nowNs;
+                finish(knock, guests::onHello).accept(opened);
+                openWaiting(guests);
+            });
+        }
+    }
+
+    /** For a hello with this many waiting ahead of it, going by how long the workers took over the last. */
+    private long timeToOpenNs(int ahead) {
+        return lastAtWorkersNs * (tokensAtWorkers() + ahead) / MAX_TOKENS_AT_WORKERS;
+    }
+
+    private int tokensAtWorkers() {
+        return opening[Caller.TOKEN.ordinal()] - waiting.size();
     }
 
     void expire() {
@@ -114,13 +157,18 @@ final class Handshakes {
             env.counters().dropped("no_clients_here").increment();
             return false;
         } else {
-            busyForNs = guests.busyForNs(caller, count);
+            boolean tooLate = caller == Caller.TOKEN && timeToOpenNs(waiting.size()) > guests.openWithinNs();
+            busyForNs = guests.busyForNs(caller, tooLate ? Guests.TOO_MANY : count);
         }
         if (busyForNs > 0) {
-            env.counters().dropped("busy").increment();
-            acceptor.busy(from, id, busyForNs);
+            turnAway(from, id, busyForNs);
         }
         return busyForNs == 0;
+    }
+
+    private void turnAway(Address from, long id, long forNs) {
+        env.counters().dropped("busy").increment();
+        acceptor.busy(from, id, forNs);
     }
 
     private @Nullable Arrival identify(Acceptor.Hello hello) {

@@ -55,7 +55,7 @@ final class Usher implements Machine {
                 .distinct()
                 .limit(Route.MAX_SERVERS)
                 .toList();
-        return new Route.Seats(seats.cell(), seats.refusal(), servers, seats.referrals());
+        return new Route.Seats(seats.cell(), seats.refusal(), servers, seats.referrals(), seats.waitMs());
     }
 
     @Override

@@ -20,6 +20,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,7 @@ public final class Door {
     private final Counter answered;
     private final Counter unanswered;
     private final Counter foundFull;
+    private final Counter toldToWait;
     private @Nullable CellMap map;
 
     public Door(NodeContext context, Mesh mesh, Peers peers) {
@@ -58,6 +60,7 @@ public final class Door {
         answered = env.counters().get("locates_total");
         unanswered = env.counters().dropped("door_busy");
         foundFull = env.counters().get("locates_found_full_total");
+        toldToWait = env.counters().get("locates_told_to_wait_total");
         mesh.feed().watch(change -> map = change.touchesNodes() ? null : map);
     }
 
@@ -104,12 +107,25 @@ public final class Door {
             rush = Math.max(rush, fromOutside.recent(room.id(), env.nowNs()));
         }
         long listeners = Math.max(rush, peers.listeners(room.id()));
-        List<Address> servers = placement.pick(room.id(), listeners, Route.MAX_SERVERS, random).stream()
-                .map(node -> node.addressOf(Role.VOICE))
-                .toList();
-        Reason refusal = !servers.isEmpty() ? null : placement.size() > 0 ? Reason.OVERLOADED : Reason.UNAVAILABLE;
-        foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
-        return new Route.Seats(cell, refusal, servers, referrals);
+        List<Node> picked = placement.pick(room.id(), listeners, Route.MAX_SERVERS, random);
+        if (picked.isEmpty()) {
+            Reason refusal = placement.size() > 0 ? Reason.OVERLOADED : Reason.UNAVAILABLE;
+            foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
+            return new Route.Seats(cell, refusal, List.of(), referrals);
+        }
+        List<Node> welcoming = hasTicket ? picked : peers.welcoming(picked, random);
+        if (welcoming.isEmpty()) {
+            toldToWait.increment();
+            // A client that knows nothing of waits dials these, and is told the same by them.
+            return new Route.Seats(cell, null, addresses(picked), referrals, Route.LONGEST_WAIT_MS);
+        }
+        return new Route.Seats(cell, null, addresses(welcoming), referrals);
+    }
+
+    private static List<Address> addresses(List<Node> servers) {
+        List<Address> addresses = new ArrayList<>(servers.size());
+        servers.forEach(server -> addresses.add(server.addressOf(Role.VOICE)));
+        return addresses;
     }
 
     /** A room stays in its first cell until this door sees it outgrow one server, here or at the threshold. */

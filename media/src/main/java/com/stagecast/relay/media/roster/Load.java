@@ -13,8 +13,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  * @param committing whether it reaches its directory
  * @param crowds its listeners in each room that has many
  * @param seatsCanaries whether it tells a canary from a listener, which older builds do not
+ * @param intake the thousandths of its newcomers that a door should send on
  */
-record Load(boolean serving, boolean committing, int seatsTaken, Long2IntMap crowds, boolean seatsCanaries) {
+record Load(
+        boolean serving, boolean committing, int seatsTaken, Long2IntMap crowds, boolean seatsCanaries, int intake) {
     /** As many as fit a datagram, with 8 bytes for a room and 3 for its count. */
     static final int MAX_CROWDS = 100;
 
@@ -23,7 +25,8 @@ record Load(boolean serving, boolean committing, int seatsTaken, Long2IntMap cro
         return out.list(
                         crowds.long2IntEntrySet(),
                         (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()))
-                .bool(seatsCanaries);
+                .bool(seatsCanaries)
+                .varint(intake);
     }
 
     static Load read(Reader in) {
@@ -34,6 +37,8 @@ record Load(boolean serving, boolean committing, int seatsTaken, Long2IntMap cro
         for (int left = in.count(); left > 0; left--) {
             crowds.put(in.varint(), in.count());
         }
-        return new Load(serving, committing, seatsTaken, crowds, in.remaining() > 0 && in.bool());
+        boolean seatsCanaries = in.remaining() > 0 && in.bool();
+        int intake = in.remaining() > 0 ? in.count() : Intake.ALL;
+        return new Load(serving, committing, seatsTaken, crowds, seatsCanaries, intake);
     }
 }

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,12 @@ public final class Peers {
     private final Long2IntOpenHashMap listenersByRoom = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap crowdsElsewhere = new Long2IntOpenHashMap();
     private final Writer out = new Writer();
+    private final Intake intake = new Intake();
     private int seatsTaken;
     private boolean strained;
     private long reportAtNs;
     private boolean stale;
+    private boolean anyFlooded;
     private Placement forJoins = Placement.NONE;
     private Placement forTickets = Placement.NONE;
     private Placement forStandbys = Placement.NONE;
@@ -78,6 +81,25 @@ public final class Peers {
     public Placement placement(boolean needsDirectory) {
         refresh();
         return needsDirectory ? forJoins : forTickets;
+    }
+
+    /** Those of some servers that want one more newcomer, which is all of them unless joins are flooding in. */
+    public List<Node> welcoming(List<Node> servers, RandomGenerator random) {
+        if (!anyFlooded) {
+            return servers;
+        }
+        int lot = random.nextInt(Intake.ALL);
+        List<Node> welcoming = new ArrayList<>(servers);
+        welcoming.removeIf(server -> {
+            Report report = reports.get(server.name());
+            return report != null && lot >= report.load().intake();
+        });
+        return welcoming;
+    }
+
+    /** This server's own, which it reports with its load. */
+    public Intake intake() {
+        return intake;
     }
 
     /** A room's listeners in this cell, not counting other servers that have only a few. */
@@ -117,7 +139,7 @@ public final class Peers {
     long onTick(long now, boolean feedAlive, boolean committing) {
         if (now >= reportAtNs) {
             reportAtNs = now + REPORT_NS;
-            Load load = new Load(feedAlive, committing, seatsToReport(), crowds(), true);
+            Load load = new Load(feedAlive, committing, seatsToReport(), crowds(), true, intake.nextShare());
             note(self.name(), load);
             load.write(out);
             mesh.links(Role.VOICE).stream().filter(Link::isDialed).forEach(peer -> peer.send(out));
@@ -172,6 +194,7 @@ public final class Peers {
                 }
             }
         });
+        anyFlooded = reports.values().stream().anyMatch(report -> report.load().intake() < Intake.ALL);
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
         forStandbys = new Placement(standbys(serving));

@@ -87,6 +87,7 @@ final class Admission {
         if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
+        roster.peers().intake().onTurnedAway(!turns.isExhausted(nowNs));
         return turns.next(nowNs);
     }
 
@@ -99,6 +100,7 @@ final class Admission {
     void join(JoinRequest request, long begunNs, Applicant applicant) {
         long wallMs = env.wallMs();
         checking++;
+        roster.peers().intake().onTaken();
         env.offload(() -> Optional.ofNullable(check(request, wallMs)), checked -> {
             checking--;
             if (applicant.isWaiting()) {

@@ -31,6 +31,12 @@ final class RemoteListeners implements Guests {
     private static final int MAX_FAREWELLS = 16_384;
     private static final int FAREWELL_REPEATS = 8;
 
+    /** A listener gives up on a hello after 640 ms of silence. */
+    private static final long OPEN_WITHIN_NS = 450 * Timing.MS;
+
+    /** A hello that took this long to open may wait as long again for its token's check, so it is answered first. */
+    private static final long SLOW_HELLO_NS = 200 * Timing.MS;
+
     private static final long STALL_NS = Timing.SECOND;
 
     /** Long enough to read a full socket buffer. */
@@ -86,11 +92,19 @@ final class RemoteListeners implements Guests {
     }
 
     @Override
+    public long openWithinNs() {
+        return OPEN_WITHIN_NS;
+    }
+
+    @Override
     public void onHello(Acceptor.Hello hello) {
         Caller caller = hello.caller();
         Application application = new Application(hello.session(), env.nowNs());
         if (caller == Caller.TOKEN) {
             admission.join(JoinRequest.read(new Reader(hello.body())), hello.offeredNs(), application);
+            if (env.nowNs() - hello.offeredNs() > SLOW_HELLO_NS) {
+                send(hello.session(), new Reply.Pending());
+            }
         } else if (admission.standBy(Pass.read(hello.ticket()), application) instanceof RemoteSeat seat) {
             seat.onStandingBy();
         }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** Tells each listener who is turned away when to come back, so that a crowd returns at a pace that can be served. */
@@ -12,7 +13,7 @@ final class Turns {
 
     private static final long SOONEST_NS = 200 * Timing.MS;
     private static final long LATEST_IN_RUSH_NS = 1500 * Timing.MS;
-    private static final long LATEST_NS = 5 * Timing.SECOND;
+    private static final long LATEST_NS = Route.LONGEST_WAIT_MS * Timing.MS;
 
     /** More turns than a stampede takes, even when half of the cell's servers are left to serve it. */
     private static final long STAMPEDE_NS = 30_000 * RUSH_TURN_NS;
@@ -26,6 +27,11 @@ final class Turns {
 
     void onRoom(long nowNs) {
         roomNs = nowNs;
+    }
+
+    /** Whether so many have come, for so long, that the next gets no turn but only the longest wait. */
+    boolean isExhausted(long nowNs) {
+        return pace.isSpent(nowNs);
     }
 
     /** How long the next in line is to wait. */

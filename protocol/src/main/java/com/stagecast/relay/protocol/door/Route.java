@@ -19,6 +19,9 @@ public sealed interface Route {
     int MAX_CELLS = 6;
     int MAX_DOORS_PER_CELL = 4;
 
+    /** One door is not believed for longer than this. */
+    int LONGEST_WAIT_MS = 5000;
+
     /** A cell that may have a seat, and some of its voice servers to ask. */
     record Referral(String cell, List<Address> doors) {}
 
@@ -27,9 +30,14 @@ public sealed interface Route {
      *
      * @param servers live servers of the door's cell with a seat, best first; empty if there is a refusal
      * @param referrals the cells to try, in order, which may include the door's own
+     * @param waitMs 0, or else the servers are flooded with joins, and the client should ask again after this long
      */
-    record Seats(String cell, @Nullable Reason refusal, List<Address> servers, List<Referral> referrals)
-            implements Route {}
+    record Seats(String cell, @Nullable Reason refusal, List<Address> servers, List<Referral> referrals, int waitMs)
+            implements Route {
+        public Seats(String cell, @Nullable Reason refusal, List<Address> servers, List<Referral> referrals) {
+            this(cell, refusal, servers, referrals, 0);
+        }
+    }
 
     /** For a speaker. A lane's broker is null while its slot is vacant. */
     record Brokers(@Nullable Address laneA, @Nullable Address laneB) implements Route {}
@@ -74,13 +82,16 @@ public sealed interface Route {
             if (out.text(referral.cell())
                             .list(referral.doors(), Writer::address)
                             .length()
-                    > Locate.BYTES) {
+                    > Locate.BYTES - Short.BYTES) {
                 out.truncate(before);
                 break;
             }
             count++;
         }
         out.array()[countAt] = (byte) count;
+        if (seats.waitMs() > 0) {
+            out.u16(seats.waitMs());
+        }
     }
 
     private static Seats readSeats(Reader in) {
@@ -89,7 +100,8 @@ public sealed interface Route {
         Reason refusal = servers.isEmpty() ? in.choice(Reason.values()) : null;
         List<Referral> referrals =
                 in.list(each -> new Referral(each.text(), atMost(MAX_DOORS_PER_CELL, each.list(Reader::address))));
-        return new Seats(cell, refusal, servers, atMost(MAX_CELLS, referrals));
+        int waitMs = in.remaining() > 0 ? Math.min(in.u16(), LONGEST_WAIT_MS) : 0;
+        return new Seats(cell, refusal, servers, atMost(MAX_CELLS, referrals), waitMs);
     }
 
     /** A lying door must not be able to turn a client on many addresses. */

@@ -168,6 +168,12 @@ public final class Acceptor {
             claimed.add(id);
         }
 
+        /** Undoes a claim, so that the hello may come again. Only for one that was never opened. */
+        public void release() {
+            claimed.remove(id);
+            claimedBefore.remove(id);
+        }
+
         /** The costly step, for after {@link #claim()} and safe on any thread. Null if the hello is not authentic. */
         public @Nullable Hello open() {
             Ticket.Opened ticket = caller == Caller.TICKET ? openTicket(share) : null;

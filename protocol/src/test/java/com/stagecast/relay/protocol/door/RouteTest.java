@@ -22,6 +22,7 @@ class RouteTest {
     private static final List<Route> ROUTES = List.of(
             new Route.Seats("one", null, List.of(V4, V6), List.of(new Route.Referral("two", List.of(V4)))),
             new Route.Seats("one", Reason.DRAINING, List.of(), List.of()),
+            new Route.Seats("one", null, List.of(V4), List.of(), 1234),
             new Route.Brokers(null, V6),
             new Route.Unknown(Reason.NO_SUCH_ROOM));
 
@@ -40,6 +41,21 @@ class RouteTest {
 
         assertThat(out.length()).isLessThanOrEqualTo(Locate.BYTES);
         assertThat(((Route.Seats) Route.read(body(out))).referrals()).containsExactly(referral, referral);
+    }
+
+    @Test
+    void aWaitFitsBehindReferralsOfAnyLengthAndIsBelievedOnlySoFar() {
+        for (int length = 0; length <= Names.MAX_LABEL_LENGTH; length++) {
+            Route.Referral referral = new Route.Referral("c".repeat(length), nCopies(Route.MAX_DOORS_PER_CELL, V6));
+            for (int own = 0; own <= Names.MAX_LABEL_LENGTH; own++) {
+                Writer out = new Route.Seats(
+                                "c".repeat(own), null, List.of(V4), nCopies(Route.MAX_CELLS, referral), 60_000)
+                        .write(new Writer(), 1);
+
+                assertThat(out.length()).isLessThanOrEqualTo(Locate.BYTES);
+                assertThat(((Route.Seats) Route.read(body(out))).waitMs()).isEqualTo(Route.LONGEST_WAIT_MS);
+            }
+        }
     }
 
     @Test

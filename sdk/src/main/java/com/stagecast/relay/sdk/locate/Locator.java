@@ -242,7 +242,10 @@ public final class Locator {
 
     private void advance(Attempt current, Shortlist shortlist) {
         Route.Seats choice = shortlist.choice();
-        if (choice != null) {
+        if (choice != null && choice.waitMs() > 0) {
+            long waitNs = choice.waitMs() * Timing.MS;
+            pause(waitNs + Jitter.below(env, waitNs / 4), Reason.OVERLOADED);
+        } else if (choice != null) {
             stop();
             events.onServers(choice.cell(), choice.servers());
         } else if (shortlist.allRefused()) {
@@ -264,9 +267,13 @@ public final class Locator {
     private void fail(@Nullable Reason reason) {
         long longestNs = reason == null ? LONGEST_SILENT_PAUSE_NS : LONGEST_PAUSE_NS;
         long pauseNs = Math.min(longestNs, FIRST_PAUSE_NS << Math.min(failures, 8));
+        pause(pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4), reason);
+    }
+
+    private void pause(long forNs, @Nullable Reason reason) {
         failures += reason == null ? 2 : 1;
         attempt = null;
-        dueNs = env.nowNs() + pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4);
+        dueNs = env.nowNs() + forNs;
         events.onDelayed(reason);
     }
 

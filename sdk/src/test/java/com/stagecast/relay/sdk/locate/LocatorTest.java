@@ -125,6 +125,25 @@ class LocatorTest {
     }
 
     @Test
+    void saysWhyAndAsksNothingForAsLongAsADoorTellsItToWait() {
+        doors(0).forEach(door ->
+                answers.put(door, new Route.Seats("c0", null, doors(0).subList(0, 1), REFERRALS, 4000)));
+        clients.forEach(Client::search);
+        world.runFor(100 * MS);
+        questions = 0;
+        answer(0, null);
+
+        world.runFor(3900 * MS);
+        assertThat(questions).isZero();
+        assertThat(clients).allMatch(client -> client.found.isEmpty() && client.delays.equals(List.of("OVERLOADED")));
+
+        world.runFor(1100 * MS);
+        assertThat(clients).allMatch(client -> client.found.equals("c0"));
+        assertThat(clients.stream().map(client -> client.foundAtNs / (200 * MS)).distinct())
+                .hasSizeGreaterThan(3);
+    }
+
+    @Test
     void tellsABlockedNetworkFromAMissingRoom() {
         answers.clear();
         Client client = clients.get(0);

@@ -1,0 +1,45 @@
+package com.stagecast.relay.media.roster;
+
+/**
+ * The share of newcomers that the cell's doors should send on to this server. It is all of them until joins flood in.
+ * The doors then tell the excess to wait, in an answer that they give anyway, so the server never hears from those.
+ *
+ * <p>It is a share and not a rate because no door knows how many newcomers the others see.
+ */
+public final class Intake {
+    /** The whole, in thousandths. */
+    static final int ALL = 1000;
+
+    /** Clients that do not heed a door still come, and must not shut out those that do. */
+    private static final int LEAST = 20;
+
+    /** A few more than the server can take are sent on, so that it is never idle. */
+    private static final double SURPLUS = 1.25;
+
+    private int share = ALL;
+    private int taken;
+    private int turnedAway;
+    private boolean flooded;
+
+    public void onTaken() {
+        taken++;
+    }
+
+    /** One who got no turn shows a flood. A stampede gets turns, which are quicker than a wait at the door. */
+    public void onTurnedAway(boolean withTurn) {
+        turnedAway++;
+        flooded |= !withTurn;
+    }
+
+    /** Corrects the share by what has happened since the last call, by a factor of two at most. */
+    int nextShare() {
+        if (flooded || share < ALL) {
+            double factor = turnedAway == 0 ? 2 : Math.max(0.5, SURPLUS * taken / (taken + turnedAway));
+            share = Math.clamp(Math.round(share * factor), LEAST, ALL);
+        }
+        taken = 0;
+        turnedAway = 0;
+        flooded = false;
+        return share;
+    }
+}
