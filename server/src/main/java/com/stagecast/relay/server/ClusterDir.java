@@ -1,7 +1,7 @@
 package com.stagecast.relay.server;
 
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.wire.Role;
@@ -86,11 +86,10 @@ public record ClusterDir(Path path) {
     public void rotateTokenKey() throws IOException {
         requireSecrets();
         try {
-            List<JWK> trusted =
-                    new ArrayList<>(JWKSet.parse(Files.readString(jwksFile())).getKeys());
+            List<Map<String, Object>> trusted = new ArrayList<>(JwksTokens.membersOfKeys(Files.readString(jwksFile())));
             secrets().replaceTokenKey();
-            trusted.addAll(JWKSet.parse(minter().jwks()).getKeys());
-            SafeFiles.writePublic(jwksFile(), new JWKSet(trusted) + "\n");
+            trusted.addAll(JwksTokens.membersOfKeys(minter().jwks()));
+            SafeFiles.writePublic(jwksFile(), JSONObjectUtils.toJSONString(Map.of("keys", trusted)) + "\n");
         } catch (ParseException e) {
             throw new IllegalArgumentException(jwksFile() + " is not a JSON Web Key Set: " + e.getMessage(), e);
         }

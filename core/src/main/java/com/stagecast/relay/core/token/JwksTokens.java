@@ -3,6 +3,7 @@ package com.stagecast.relay.core.token;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.stagecast.relay.protocol.name.Names;
@@ -10,6 +11,8 @@ import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks JWTs against a JSON Web Key Set of public keys, so that no node is able to mint one. */
@@ -19,7 +22,12 @@ public final class JwksTokens implements Tokens {
 
     private static final int MAX_TOKEN_LENGTH = 4096;
 
-    private final List<IssuerKey> keys;
+    /** Keys of other types are passed over (RFC 7517, 5). A shared secret is not, so that it can be refused. */
+    private static final Set<String> KEY_TYPES = Set.of("OKP", "EC", "RSA", "oct");
+
+    private final List<Trusted> keys;
+
+    private record Trusted(IssuerKey key, Purpose purpose) {}
 
     /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
     public JwksTokens(String jwks) {
@@ -37,9 +45,8 @@ public final class JwksTokens implements Tokens {
         } catch (ParseException | RuntimeException e) { // Nimbus throws unchecked for some headers, such as "null".
             throw new BadTokenException("the token is not a signed JWT");
         }
-        checkSignature(jwt);
         try {
-            return claims(jwt.getJWTClaimsSet(), wallMs);
+            return claims(trustedClaims(jwt), wallMs);
         } catch (ParseException e) {
             throw new BadTokenException("a claim of the token has the wrong type");
         } catch (IllegalArgumentException e) {
@@ -47,18 +54,26 @@ public final class JwksTokens implements Tokens {
         }
     }
 
-    private void checkSignature(SignedJWT jwt) throws BadTokenException {
+    /** The claims are parsed only once a key has signed them. A key may be listed once for each of its purposes. */
+    private JWTClaimsSet trustedClaims(SignedJWT jwt) throws BadTokenException, ParseException {
         if (jwt.getHeader().getCriticalParams() != null) {
             throw new BadTokenException("the token has a 'crit' header, and no extension is supported");
         }
-        List<IssuerKey> fitting =
-                keys.stream().filter(key -> key.fits(jwt.getHeader())).toList();
+        List<Trusted> fitting =
+                keys.stream().filter(each -> each.key().fits(jwt.getHeader())).toList();
         if (fitting.isEmpty()) {
             throw new BadTokenException("no trusted key has the token's 'kid' and 'alg' (EdDSA, ES256 or RS256)");
         }
-        if (fitting.stream().noneMatch(key -> key.signed().test(jwt))) {
-            throw new BadTokenException("the token's signature is wrong");
+        String objection = "the token's signature is wrong";
+        for (Trusted trusted : fitting) {
+            if (trusted.key().signed().test(jwt)) {
+                objection = trusted.purpose().objectionTo(jwt.getJWTClaimsSet());
+                if (objection == null) {
+                    return jwt.getJWTClaimsSet();
+                }
+            }
         }
+        throw new BadTokenException(objection);
     }
 
     private static Claims claims(JWTClaimsSet set, long wallMs) throws BadTokenException, ParseException {
@@ -93,22 +108,30 @@ public final class JwksTokens implements Tokens {
         return value;
     }
 
-    private static List<IssuerKey> parse(String jwks) {
-        List<JWK> all;
+    /** Each key of a set as it was written. Nimbus's own types would drop the members that limit a key's purpose. */
+    public static List<Map<String, Object>> membersOfKeys(String jwks) throws ParseException {
+        Map<String, Object> set = JSONObjectUtils.parse(jwks);
+        JWKSet.parse(set); // for its checks
+        return List.of(JSONObjectUtils.getJSONObjectArray(set, "keys"));
+    }
+
+    private static List<Trusted> parse(String jwks) {
+        List<Map<String, Object>> all;
         try {
-            all = JWKSet.parse(jwks).getKeys();
+            all = new ArrayList<>(membersOfKeys(jwks));
         } catch (ParseException | RuntimeException e) {
             throw new IllegalArgumentException("the token keys are not a JSON Web Key Set: " + e.getMessage(), e);
         }
+        all.removeIf(jwk -> !KEY_TYPES.contains(String.valueOf(jwk.get("kty"))));
         if (all.isEmpty() || all.size() > MAX_KEYS) {
             throw new IllegalArgumentException(
                     "there must be 1 to " + MAX_KEYS + " token keys whose kty is OKP, EC or RSA, not " + all.size());
         }
-        List<IssuerKey> parsed = new ArrayList<>();
-        for (JWK jwk : all) {
+        List<Trusted> parsed = new ArrayList<>();
+        for (Map<String, Object> jwk : all) {
             try {
-                parsed.add(IssuerKey.of(jwk));
-            } catch (JOSEException e) {
+                parsed.add(new Trusted(IssuerKey.of(JWK.parse(jwk)), Purpose.of(jwk)));
+            } catch (JOSEException | ParseException e) {
                 throw new IllegalArgumentException(
                         "token key " + (parsed.size() + 1) + " cannot be used: " + e.getMessage(), e);
             }

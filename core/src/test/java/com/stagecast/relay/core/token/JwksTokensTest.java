@@ -99,6 +99,45 @@ class JwksTokensTest {
         assertBad(minter.mint(ANA), "no trusted key");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "aud":"relay"            | "aud":"relay"                |
+            "aud":"relay"            | "aud":["shop","relay"]       |
+            "aud":"relay"            | "aud":"shop"                 | 'aud'
+            "aud":"relay"            | "aud":"Relay"                | 'aud'
+            "aud":"relay"            | "aud":[]                     | 'aud'
+            "aud":"relay"            | "iss":"relay"                | 'aud'
+            "aud":"relay","iss":"id" | "aud":"relay","iss":"id"     |
+            "aud":"relay","iss":"id" | "aud":"relay","iss":"other"  | 'iss'
+            "iss":"id"               | "aud":"relay"                | 'iss'
+            "use":"sig"              | "aud":"shop","iss":"anybody" |
+            """)
+    void takesFromASharedKeyOnlyTheTokensThatAreMeantForTheRelay(String members, String claims, String cause)
+            throws Exception {
+        tokens = new JwksTokens(minter.jwks().replace("\"kty\"", members + ",\"kty\""));
+        String token = signed("{\"alg\":\"EdDSA\"}", "{\"sub\":\"a\",\"role\":\"admin\",\"exp\":1," + claims + "}");
+
+        if (cause == null) {
+            assertThat(tokens.verify(token, NOW_MS).participant()).isEqualTo("a");
+        } else {
+            assertBad(token, cause);
+        }
+    }
+
+    @Test
+    void holdsEachKeyToItsOwnAudienceAndRefusesOneThatIsNoString() throws Exception {
+        Minter own = new Minter(SigningKey.generate(random));
+        String shared = minter.jwks().replace("\"kty\"", "\"aud\":\"relay\",\"kty\"");
+        tokens = new JwksTokens(
+                shared.replace("]}", ",{\"kty\":\"new\"},") + own.jwks().replace("{\"keys\":[", ""));
+
+        assertThat(tokens.verify(own.mint(ANA), NOW_MS)).isEqualTo(ANA);
+        assertBad(minter.mint(ANA), "'aud'");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new JwksTokens(shared.replace("\"relay\"", "[\"relay\"]")))
+                .withMessageContaining("'aud' is not a string");
+    }
+
     @Test
     void throwsNothingElseWhateverIsSigned() {
         byte[] good = """

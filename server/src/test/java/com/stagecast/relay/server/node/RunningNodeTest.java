@@ -2,6 +2,7 @@ package com.stagecast.relay.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
@@ -10,6 +11,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.Listener;
@@ -130,6 +132,20 @@ class RunningNodeTest {
 
         assertThat(probe("two", "/livez")).isEqualTo("ok\n");
         assertThat(probe("two", "/readyz")).contains("broker has no catalog yet");
+    }
+
+    @Test
+    void aNewTokenKeyLeavesAnOlderOneLimitedToItsAudience() throws Exception {
+        String unaddressed = token("", Claims.Access.ADMIN);
+        SafeFiles.writePublic(dir.jwksFile(), dir.minter().jwks().replace("\"kty\"", "\"aud\":\"relay\",\"kty\""));
+
+        dir.rotateTokenKey();
+
+        JwksTokens tokens = new JwksTokens(Files.readString(dir.jwksFile()));
+        long nowMs = System.currentTimeMillis();
+        assertThatThrownBy(() -> tokens.verify(unaddressed, nowMs)).hasMessageContaining("'aud'");
+        assertThat(tokens.verify(token("", Claims.Access.ADMIN), nowMs).access())
+                .isEqualTo(Claims.Access.ADMIN);
     }
 
     @Test
