@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
+import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.report.Reports;
 import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +68,23 @@ class PlayerTest {
         Report report = play(SMALL + fault("crash", "broker", "all"));
 
         assertThat(report.value(Key.SEATED_EVICTED)).isZero();
+    }
+
+    @Test
+    void notesTheEvictionOfEachListenerWhoseServerIsLostWhileNoCellHasAFeed() {
+        // A listener gives up a silent server after 7 s, and from then on each refusal finds it with no seat.
+        Scenario scenario = Scenario.parse(SMALL.replace("run_s = 12", "run_s = 17")
+                + fault("crash", "broker", "all").replace("for_s = 3", "for_s = 13")
+                + fault("crash", "voice", "all").replace("at_s = 3", "at_s = 5"));
+        try (Rig rig = new SimRig(scenario.scale(), scenario.seed())) {
+            List<Tally.Move> evictions = Player.play(scenario, rig).tally().moves.values().stream()
+                    .filter(Tally.Move::evicted)
+                    .toList();
+
+            assertThat(evictions).allMatch(move -> move.atNs() >= 5 * Timing.SECOND);
+            assertThat(evictions.stream().mapToLong(Tally.Move::listeners).sum())
+                    .isEqualTo(40);
+        }
     }
 
     @Test
