@@ -18,7 +18,10 @@ import java.util.stream.Stream;
 
 /** A soak's processes, and what each of them holds. */
 final class Nodes implements AutoCloseable {
-    private static final Jvm JVM = Jvm.LIGHT.running(SoakNode.class).owned();
+    /** By default three full collections in four leave some dead objects in place, and count them as used. */
+    private static final Jvm JVM =
+            Jvm.LIGHT.with("-XX:MarkSweepDeadRatio=0").running(SoakNode.class).owned();
+
     private static final Duration READY_WITHIN = Duration.ofMinutes(3);
 
     private final ClusterDir dir;

@@ -111,7 +111,10 @@ final class WebFans implements AutoCloseable {
                     site.after(STAY_MS, () -> visit.end(player.isSecured() ? "secured" : "not secured", ""));
                 });
             } else {
-                visit.end("refused: " + answer.body().split(":", 2)[0], "status " + answer.statusCode());
+                String cause = answer.statusCode() == 307
+                        ? "sent elsewhere"
+                        : "refused: " + answer.body().split(":", 2)[0];
+                visit.end(cause, "status " + answer.statusCode());
             }
         });
     }
