@@ -32,6 +32,26 @@ So a session starts with 2 KiB, which costs an authenticated HTTPS request, and 
 Once only answers count, a flood of replayed checks from changing addresses could have starved the one probe that the agent kept, and so have ended the session.
 It now keeps one for the path and one for the candidate.
 
+## Whose token is it
+
+RFC 7519 has a recipient refuse a token whose `aud` does not name it, and RFC 8725 has it refuse one with no `aud` too when the issuer serves several.
+We did neither, so a shop's admin token from a shared identity provider was an admin token here. But 0.1.0 had no name to be called by, and its docs say that
+`aud` is ignored: any name we chose would lock out, at an upgrade and in mid-show, every backend whose library adds one. One audience for the whole cluster
+has a second fault: the CLI's tokens, from the cluster's own key, would need it too. The danger lies with a key that is shared, so the audience is a member of the key.
+It reloads with the key, and older nodes pass over it. The cost is that an operator must write it. Nimbus drops members that it does not know, so the first version
+of this would have lost the limit at the next `keys rotate-token`; the set is now copied as written.
+
+## Who gets the last connection
+
+One host could open a port's 10,000 connections with no token and keep them with a request a minute. A cap for each address is the usual answer, and no number works:
+behind a load balancer all 10,000 honest clients have one address, so a cap that is on by default either breaks that or stops nobody. Instead the address matters only
+once the port is full, and only among connections without a session. The address with the most gives up its oldest. A host that floods then displaces mostly itself, and an
+operator has nothing to set. Behind one address a connection is safe for 10 s, or the newcomers of a real stampede would undo each other's handshakes.
+
+A tunnel has no token that the gateway can read, so it counts as a session once the node has sent audio, or over 16 sealed datagrams for each hello.
+I first allowed one for each, and then read that a refusal is sealed too and is repeated up to eight times.
+A limit on the rate of handshakes for each address was not built: it would slow a stadium's rejoin, which is just when speed counts.
+
 ## Parsers
 
 | Parsers | Test |
@@ -64,7 +84,7 @@ The full texts were not all at hand. "Read" means the named part itself; "quoted
 | DTLS, RFC 6347, section 4.1.2.7 | quoted | Invalid records are discarded | No cookie exchange: the credit stands in |
 | WebSocket, RFC 6455 | quoted for pings, otherwise memory | The SDK checks the accept key, answers pings and joins fragments | It closes without a close frame |
 | Ogg Opus, RFC 7845, section 3 | quoted | Half a packet was passed on, or glued to the next, when a page's continuation flag disagreed with the page before | Gain and pre-skip are not carried |
-| JWT, RFC 7519, section 4.1.3 | quoted | | A token with an `aud` must be refused by whoever is not named in it. We ignore it, as the released docs promise; they ask for a key that signs nothing else |
+| JWT, RFC 7519, section 4.1.3 | quoted | A key can be held to an `aud` and an `iss` | A key with neither accepts any `aud`, against the RFC: [see above](#whose-token-is-it) |
 | JWK and JWT practice, RFCs 7517 and 8725 | memory | `use`, `key_ops` and `alg` of a key were ignored | No `typ` is required |
 | HTTP, RFC 9110 | memory | `HEAD`, and `Date` | A missing `Host` is let through, and a target in absolute form gets 404 |
 | STUN and ICE, RFCs 8489 and 8445 | memory | | Bad checks get no error, which would be a reflection. The fingerprint is not checked, the integrity is |

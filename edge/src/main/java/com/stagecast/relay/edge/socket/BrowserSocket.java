@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.wire.Reason;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -108,6 +109,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     public void onOpened(Session opened, String answer) {
         credential = "";
         session = opened;
+        Places.keep(channel());
         if (gone) {
             opened.close();
         }

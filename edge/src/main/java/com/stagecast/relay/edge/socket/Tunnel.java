@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // a datagram may be lost, and nothing follows a close
 final class Tunnel extends SocketHandler {
     private final CompletionStage<Destination> destination;
+    private final SessionWatch watch = new SessionWatch();
     private @Nullable Channel udp;
 
     /** What became of the address that the client asked for. */
@@ -65,6 +67,7 @@ final class Tunnel extends SocketHandler {
         if (udp == null || !udp.isWritable() || datagram.readableBytes() > Datagram.MAX_BYTES) {
             counters.dropped("tunnel_unsendable").increment();
         } else {
+            watch.onAsked(datagram);
             udp.writeAndFlush(datagram.retain());
         }
     }
@@ -97,6 +100,9 @@ final class Tunnel extends SocketHandler {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+            if (watch.isFirstProof(packet.content())) {
+                Places.keep(client);
+            }
             if (!Backlog.offer(client, new BinaryWebSocketFrame(packet.content().retain()))) {
                 counters.dropped("socket_stalled").increment();
             }

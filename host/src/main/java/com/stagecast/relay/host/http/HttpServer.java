@@ -1,6 +1,5 @@
 package com.stagecast.relay.host.http;
 
-import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -40,12 +39,18 @@ public final class HttpServer implements AutoCloseable {
     /** Serves plain HTTP if {@code tls} is null. The counters that it writes all have "http" in their names. */
     public static HttpServer start(InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
+        return start(local, tls, routes, counters, MAX_CONNECTIONS);
+    }
+
+    static HttpServer start(
+            InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters, int maxConnections)
+            throws IOException {
         EventLoopGroup thread =
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
                 .group(thread)
                 .channel(NioServerSocketChannel.class)
-                .childHandler(new Connections(tls, routes, counters))
+                .childHandler(new Connections(tls, routes, counters, new Places(maxConnections, counters)))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -74,28 +79,24 @@ public final class HttpServer implements AutoCloseable {
         thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
     private static final class Connections extends ChannelInitializer<SocketChannel> {
         private final @Nullable TlsFiles tls;
         private final Routes routes;
         private final Counters counters;
+        private final Places places;
 
-        Connections(@Nullable TlsFiles tls, Routes routes, Counters counters) {
+        Connections(@Nullable TlsFiles tls, Routes routes, Counters counters, Places places) {
             this.tls = tls;
             this.routes = routes;
             this.counters = counters;
+            this.places = places;
         }
 
         @Override
         protected void initChannel(SocketChannel channel) {
-            Counter open = counters.get("http_connections");
-            if (open.value() >= MAX_CONNECTIONS) {
-                counters.dropped("http_too_many_connections").increment();
-                channel.close();
+            if (!places.admit(channel)) {
                 return;
             }
-            open.increment();
-            channel.closeFuture().addListener(closed -> open.add(-1));
             if (tls != null) {
                 channel.pipeline().addLast(tls.context().newHandler(channel.alloc()));
             }

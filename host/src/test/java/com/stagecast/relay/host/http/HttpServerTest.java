@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -70,6 +72,47 @@ class HttpServerTest {
     @AfterEach
     void stop() {
         server.close();
+    }
+
+    @Test
+    void aFullPortClosesAnIdleConnectionOfTheBusiestAddressButNeverOneWithASession() throws IOException {
+        server.close();
+        Routes routes = new Routes()
+                .webSocket("/ws/{room}", _ -> new Keeper())
+                .add("GET", "/", _ -> Response.empty(204).now());
+        server =
+                HttpServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters, 3);
+        try (Socket seated = ask("127.0.0.1", UPGRADE, "kept");
+                Socket oldest = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
+                Socket _ = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
+                Socket _ = ask("127.0.0.2", "GET / HTTP/1.1\r\n\r\n", "204");
+                Socket refused = ask("127.0.0.3", "", "")) {
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+            assertThat(refused.getInputStream().read()).isEqualTo(-1);
+            seated.getOutputStream().write(new byte[] {(byte) 0x89, (byte) 0x80, 0, 0, 0, 0});
+            assertThat(seated.getInputStream().read()).as("a pong").isEqualTo(0x8a);
+            assertThat(counters.dropped("http_gave_way").value()).isEqualTo(1);
+            assertThat(counters.get("http_connections").value()).isEqualTo(3);
+        }
+    }
+
+    private Socket ask(String from, String request, String answerUpTo) throws IOException {
+        Socket socket =
+                new Socket(server.address().getAddress(), server.address().getPort(), InetAddress.ofLiteral(from), 0);
+        socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+        StringBuilder answer = new StringBuilder();
+        while (!answer.toString().endsWith(answerUpTo)) {
+            answer.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+        }
+        return socket;
+    }
+
+    private static final class Keeper extends ChannelInboundHandlerAdapter {
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            Places.keep(context.channel());
+            var _ = context.writeAndFlush(new TextWebSocketFrame("kept"));
+        }
     }
 
     @Test

@@ -1,0 +1,60 @@
+package com.stagecast.relay.host.http;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.AttributeKey;
+import java.net.InetAddress;
+
+/** Decides which connections one port holds, on its server's thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
+public final class Places {
+    private static final AttributeKey<Places> OWNER = AttributeKey.valueOf(Places.class, "owner");
+
+    private final Strangers<Channel> strangers = new Strangers<>();
+    private final int capacity;
+    private final Counters counters;
+    private final Counter open;
+
+    Places(int capacity, Counters counters) {
+        this.capacity = capacity;
+        this.counters = counters;
+        open = counters.get("http_connections");
+    }
+
+    /** Notes that a connection carries a session, so that it never gives way to a newcomer. Any thread may call it. */
+    public static void keep(Channel channel) {
+        channel.eventLoop().execute(() -> channel.attr(OWNER).get().strangers.remove(channel));
+    }
+
+    /** Returns false, having closed the connection, if there is no place for it. */
+    boolean admit(SocketChannel channel) {
+        InetAddress from = channel.remoteAddress().getAddress();
+        long nowNs = System.nanoTime();
+        if (open.value() >= capacity && !makeWayFor(from, nowNs)) {
+            counters.dropped("http_too_many_connections").increment();
+            channel.close();
+            return false;
+        }
+        open.increment();
+        strangers.add(channel, from, nowNs);
+        channel.attr(OWNER).set(this);
+        channel.closeFuture().addListener(_ -> {
+            open.add(-1);
+            strangers.remove(channel);
+        });
+        return true;
+    }
+
+    private boolean makeWayFor(InetAddress newcomer, long nowNs) {
+        Channel leaver = strangers.whoGivesWayTo(newcomer, nowNs);
+        if (leaver == null) {
+            return false;
+        }
+        counters.dropped("http_gave_way").increment();
+        // From the socket's end of the pipeline, since TLS and WebSocket would each wait to say goodbye.
+        leaver.pipeline().firstContext().close();
+        return true;
+    }
+}
