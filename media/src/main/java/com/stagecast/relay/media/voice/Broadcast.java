@@ -36,6 +36,12 @@ final class Broadcast {
     /** A feed that has just failed may be losing most of its datagrams, and would pass for a silent speaker. */
     private static final long FEED_SUSPECT_NS = 300 * Timing.MS;
 
+    /**
+     * The least that a nearly full server promises. It outlasts the moment in which a lost neighbour's listeners arrive,
+     * or its own would ask for cover too. With a near listener's slack and round trip, it makes a gap of 160 ms.
+     */
+    private static final long TIGHT_PROMISE_NS = 115 * Timing.MS;
+
     private static final long LATE_NS = 120 * Timing.MS;
     private static final int REPEATED_FRAMES = 6;
     private static final int FRAME_HEADER_BYTES = 32;
@@ -102,13 +108,15 @@ final class Broadcast {
         feedAlive = true;
         backlog.add(frame, nowNs);
         int bundle = bundle();
+        boolean keepPhases = fanOut.lagNs(nowNs) == 0; // going back to its phase costs a wave a short bundle
         for (int i = 0; i < waves.size(); i++) {
             Wave wave = waves.get(i);
             if (wave.kind == Wave.Kind.STANDING_BY) {
                 if (onset) {
                     fanOut.enqueue(wave, nowNs);
                 }
-            } else if ((backlog.end() + wave.phase) % bundle == 0) {
+            } else if (backlog.end() - wave.next >= bundle
+                    || (keepPhases && (backlog.end() + wave.phase) % bundle == 0)) {
                 fanOut.enqueue(wave, nowNs);
             } else {
                 wave.dueNs = Math.min(wave.dueNs, nowNs + holdNs());
@@ -218,7 +226,9 @@ final class Broadcast {
                 fanOut.startBody(),
                 feedAlive,
                 fanOut.isBusy(nowNs),
-                promiseNs == 0 ? 0 : ms(promiseNs + fanOut.lagNs(nowNs)),
+                promiseNs == 0
+                        ? 0
+                        : ms(Math.max(promiseNs + fanOut.lagNs(nowNs), bundling.isTight() ? TIGHT_PROMISE_NS : 0)),
                 ms(holdNs()),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());

@@ -6,7 +6,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 
 /**
  * Chooses how many frames share a datagram: one while the server has time to spare, up to three as it fills, and up to
- * six under the network's {@link Ceiling}.
+ * six under the network's {@link Ceiling} or in a {@link Surge}.
  */
 final class Bundling {
     static final int MAX_FRAMES = 3;
@@ -36,6 +36,7 @@ final class Bundling {
     private final Counter listeners;
     private final Counter overruns;
     private final Ceiling ceiling = new Ceiling();
+    private final Surge surge = new Surge();
     private int frames;
     private int framesForCpu;
     private long deepestSinceNs;
@@ -60,18 +61,32 @@ final class Bundling {
         return frames;
     }
 
-    /** Whether its bundles are small, so that a late pass, which packs what has piled up, saves much of its work. */
+    /** Whether larger bundles could still make up for a lag. */
     boolean hasReserve() {
-        return frames < MAX_FRAMES;
+        return frames < Ceiling.MOST_FRAMES;
+    }
+
+    /** Whether it bundles, and the listeners of a lost neighbour would put it behind for a moment. */
+    boolean isTight() {
+        return frames >= MAX_FRAMES && load > RAISE_ABOVE_LOAD;
+    }
+
+    /** A wave has waited much too long. */
+    void onLate(long nowNs) {
+        if (frames >= MAX_FRAMES) {
+            surge.onLate(frames, nowNs);
+            set(Math.max(frames, surge.frames()));
+        }
     }
 
     boolean isAtMost() {
         return forced || frames >= MAX_FRAMES;
     }
 
-    /** Whether the server is all but full, with nothing more to gain by bundling. */
+    /** Whether the server is all but full with nothing more to gain by bundling, or one frame more was not enough. */
     boolean isExhausted() {
-        return isAtMost() && full;
+        boolean atLimit = !hasReserve() || (forced && frames < MAX_FRAMES);
+        return (full && atLimit) || surge.frames() > MAX_FRAMES + 1;
     }
 
     /** The network has been sent too much. */
@@ -90,9 +105,12 @@ final class Bundling {
         load = env.load();
         spareNs = load > (hasReserve() ? FULL_LOAD_WITH_RESERVE : FULL_LOAD) ? spareNs : nowNs;
         full = nowNs - spareNs >= FULL_AFTER_NS;
-        if (!forced) {
+        surge.ease(load, nowNs);
+        if (forced) {
+            set(Math.max(framesForCpu, surge.frames()));
+        } else {
             adaptToLoad(nowNs);
-            set(Math.max(framesForCpu, ceiling.framesFor(listeners.value(), nowNs)));
+            set(Math.max(Math.max(framesForCpu, surge.frames()), ceiling.framesFor(listeners.value(), nowNs)));
             deepestSinceNs = frames == Ceiling.MOST_FRAMES ? deepestSinceNs : nowNs;
         }
     }

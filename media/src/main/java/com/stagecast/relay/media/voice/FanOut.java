@@ -13,6 +13,12 @@ final class FanOut {
     /** A wave waits this long in the ordinary course of a pass over a busy server's listeners. */
     private static final long USUAL_WAIT_NS = 20 * Timing.MS;
 
+    /** A hiccup is over by itself before a wave has waited this long. */
+    private static final long LATE_WAIT_NS = 35 * Timing.MS;
+
+    /** What larger bundles make up within a pass or two. */
+    private static final long SLIGHT_LAG_NS = 40 * Timing.MS;
+
     private static final long MOST_LAG_NS = 250 * Timing.MS;
 
     /** A lag of 100 ms is forgotten in half a second. */
@@ -68,14 +74,23 @@ final class FanOut {
             }
             wave.queued = false;
             long nowNs = env.nowNs();
-            if (wave.kind != Wave.Kind.STANDING_BY && nowNs - wave.queuedNs - USUAL_WAIT_NS > lagNs(nowNs)) {
-                lagNs = Math.min(MOST_LAG_NS, nowNs - wave.queuedNs - USUAL_WAIT_NS);
-                lagAtNs = nowNs;
+            if (wave.kind != Wave.Kind.STANDING_BY) {
+                noteWait(nowNs - wave.queuedNs, nowNs);
             }
             wave.broadcast.send(wave, nowNs);
             sent += wave.seats.size();
         }
         return !playing.isEmpty() || !standingBy.isEmpty();
+    }
+
+    private void noteWait(long waitNs, long nowNs) {
+        if (waitNs - USUAL_WAIT_NS > lagNs(nowNs)) {
+            lagNs = Math.min(MOST_LAG_NS, waitNs - USUAL_WAIT_NS);
+            lagAtNs = nowNs;
+        }
+        if (waitNs > LATE_WAIT_NS) {
+            bundling.onLate(nowNs);
+        }
     }
 
     /**
@@ -96,7 +111,7 @@ final class FanOut {
      * died. So a slight lag does not count while the server can make it up by packing a frame more.
      */
     boolean isBusy(long nowNs) {
-        boolean slight = bundling.hasReserve() && lagNs(nowNs) <= USUAL_WAIT_NS;
+        boolean slight = bundling.hasReserve() && lagNs(nowNs) <= SLIGHT_LAG_NS;
         return (isBehind(nowNs) && !slight) || bundling.isExhausted() || congestion.isCongested(nowNs);
     }
 

@@ -257,7 +257,7 @@ final class RemoteSeat extends Seat {
     }
 
     private Reply.@Nullable Standby chooseStandby(String avoid) {
-        Reply.Standby advice = server.standbys.choose(audience.room, avoid);
+        Reply.Standby advice = server.standbys.choose(audience.room, avoid, server.env.nowNs());
         if (advice != null) {
             setStandby(server.standbys.linkTo(advice.name()));
         }

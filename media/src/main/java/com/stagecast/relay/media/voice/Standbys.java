@@ -1,11 +1,14 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +18,39 @@ import org.jspecify.annotations.Nullable;
 final class Standbys {
     private static final int DRAWS = 4;
 
+    /**
+     * Each standby that is named costs the cell a handshake, and a lost server leaves twice its listeners without one.
+     * So a nearly full server takes this long to name one for all of its own.
+     */
+    private static final long ALL_AFRESH_NS = 6 * Timing.SECOND;
+
+    /** What a lost server causes in a cell of forty. */
+    private static final long AT_ONCE_NS = ALL_AFRESH_NS / 20;
+
+    private static final int FEWEST_LISTENERS = 300;
+
+    private final Counter listeners;
+    private final Bundling bundling;
     private final Mesh mesh;
     private final Roster roster;
+    private long namedUntilNs;
 
-    Standbys(Mesh mesh, Roster roster) {
+    Standbys(Mesh mesh, Roster roster, Bundling bundling, Counter listeners) {
+        this.listeners = listeners;
+        this.bundling = bundling;
         this.mesh = mesh;
         this.roster = roster;
     }
 
-    /** A standby for a listener of the room, if possible not the one to avoid. Null if there is none. */
-    Reply.@Nullable Standby choose(long room, String avoid) {
+    /** A standby for a listener of the room, if possible not the one to avoid. Null if there is none for now. */
+    Reply.@Nullable Standby choose(long room, String avoid, long nowNs) {
+        if (bundling.isTight()) {
+            var pace = new Allowance.Rate(ALL_AFRESH_NS / Math.max(FEWEST_LISTENERS, listeners.value()), AT_ONCE_NS);
+            if (pace.isSpent(namedUntilNs, nowNs)) {
+                return null;
+            }
+            namedUntilNs = pace.spend(namedUntilNs, nowNs);
+        }
         Node node = roster.peers().standby(room);
         for (int draw = 1; draw < DRAWS && node != null && node.name().equals(avoid); draw++) {
             node = roster.peers().standby(room);

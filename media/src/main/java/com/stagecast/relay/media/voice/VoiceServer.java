@@ -44,7 +44,13 @@ public final class VoiceServer implements Machine {
         seats = new Seats(env, audiences, roster, rules);
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, fanOut);
         door = new Door(context, mesh, roster.peers());
-        remote = new RemoteListeners(context, admission, seats, fanOut, new Standbys(mesh, roster), door);
+        remote = new RemoteListeners(
+                context,
+                admission,
+                seats,
+                fanOut,
+                new Standbys(mesh, roster, bundling, env.counters().get("listeners")),
+                door);
         local = new LocalListeners(env, admission, seats);
         mesh.serve(remote);
         mesh.feed().watch(seats::onChange);

@@ -1,0 +1,59 @@
+package com.stagecast.relay.drill.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Servers that each use four fifths of a slow {@link Core} at three frames a datagram. */
+class NearCapacityTest {
+    private static final int LISTENERS_EACH = 800;
+    private static final long COST_NS = Timing.SECOND * 3 / 50 / LISTENERS_EACH * 3 / 4;
+
+    @Test
+    void aLostServerCostsUnder200MsAndNoFrame() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
+        fill(show, 6);
+
+        show.kill(show.serverOf(show.phones.getFirst()));
+        show.run(5000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.phones).allMatch(phone -> phone.machine.standby() != null);
+    }
+
+    @Test
+    void serversThatAreShortOfCpuPackMoreThanThreeFramesOnlyWhileItLasts() {
+        Show show = new Show(Scale.of(1, 2, LISTENERS_EACH), 1);
+        List<Core> cores = fill(show, 2);
+
+        cores.forEach(core -> core.audioCostNs = COST_NS * 3 / 2);
+        show.run(2000);
+        assertThat(show.count("frames_per_datagram")).isGreaterThanOrEqualTo(2 * 4);
+
+        cores.forEach(core -> core.audioCostNs = COST_NS);
+        show.run(3000);
+        assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 3);
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.moves()).isZero();
+    }
+
+    private static List<Core> fill(Show show, int servers) {
+        for (int n = 0; n < servers * LISTENERS_EACH; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 4 + n % 17);
+        }
+        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(1));
+        show.run(3500);
+        List<Core> cores = show.cluster.nodes(Role.VOICE).stream()
+                .map(server -> new Core(show, server, COST_NS))
+                .toList();
+        show.run(1000);
+        show.phones.forEach(Phone::startCounting);
+        return cores;
+    }
+}
