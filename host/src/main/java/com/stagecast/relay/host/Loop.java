@@ -55,6 +55,11 @@ public abstract class Loop implements AutoCloseable {
     /** Receives, calls {@link #runPosted}, ticks and sends. Returns when the next turn is due. */
     protected abstract long turn();
 
+    /** Until when the watched descriptors need not wake the thread. */
+    protected long gathersUntilNs() {
+        return Long.MIN_VALUE;
+    }
+
     /** Called a few times a second, to read what is too dear to read in every turn. */
     protected abstract void measure();
 
@@ -198,7 +203,11 @@ public abstract class Loop implements AutoCloseable {
         if (dueNs > fromNs && postedByItself.isEmpty()) {
             sleeping.set(true);
             if (posted.isEmpty()) {
-                waiter.await(dueNs - fromNs);
+                if (fromNs < gathersUntilNs()) {
+                    waiter.nap(Math.min(dueNs, gathersUntilNs()) - fromNs);
+                } else {
+                    waiter.await(dueNs - fromNs);
+                }
                 // Oversleeping, as in a collector's pause, is a stall like any other.
                 wokeNs = Math.min(nowNs(), dueNs);
                 meter.slept(wokeNs - fromNs);

@@ -50,6 +50,7 @@ public final class MachineLoop extends Loop implements Env {
 
     private final Port main;
     private Port[] extras = {};
+    private long gatherUntilNs;
 
     private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
             throws IOException {
@@ -158,6 +159,17 @@ public final class MachineLoop extends Loop implements Env {
             T result = work.get();
             post(() -> done.accept(result));
         });
+    }
+
+    @Override
+    public void gatherUntil(long timeNs) {
+        gatherUntilNs = timeNs;
+    }
+
+    /** Another machine's datagrams must not wait, nor those that one turn could not take. */
+    @Override
+    protected long gathersUntilNs() {
+        return extras.length > 0 || inbox.count() == Messages.CAPACITY ? Long.MIN_VALUE : gatherUntilNs;
     }
 
     @Override

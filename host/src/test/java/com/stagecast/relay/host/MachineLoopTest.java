@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.send.LoadMeter;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
@@ -20,6 +22,7 @@ import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -99,6 +102,41 @@ class MachineLoopTest {
                             worker + " " + Thread.currentThread().getName())));
 
             assertThat(threads.get()).matches("worker-[0-9]+ owner");
+        }
+    }
+
+    @Test
+    void leavesGatheringDatagramsUnreadUntilItsNextTurn() throws Exception {
+        int burst = 200;
+        try (MachineLoop loop = MachineLoop.bind("gathering", LOOPBACK);
+                DatagramSocket client = new DatagramSocket()) {
+            AtomicInteger turns = new AtomicInteger();
+            Probe probe = Probe.silent();
+            loop.start(env -> {
+                env.gatherUntil(Long.MAX_VALUE);
+                return new Machine() {
+                    @Override
+                    public void onDatagram(Address from, Reader datagram) {
+                        probe.onDatagram(from, datagram);
+                    }
+
+                    @Override
+                    public long onTick() {
+                        turns.incrementAndGet();
+                        return Long.MAX_VALUE;
+                    }
+                };
+            });
+
+            long startNs = System.nanoTime();
+            for (int i = 0; i < burst; i++) {
+                send(client, loop.address(), new byte[1]);
+                Thread.sleep(1);
+            }
+            Probe.await(() -> probe.waiting() == burst);
+
+            long timedTurns = 2 + (System.nanoTime() - startNs) / LoadMeter.WINDOW_NS;
+            assertThat((long) turns.get()).isLessThanOrEqualTo(timedTurns + burst / Messages.CAPACITY);
         }
     }
 

@@ -153,6 +153,11 @@ final class FaultyRole implements Env, Machine {
     }
 
     @Override
+    public void gatherUntil(long timeNs) {
+        host.gatherUntil(timeNs);
+    }
+
+    @Override
     public double load() {
         return host.load();
     }

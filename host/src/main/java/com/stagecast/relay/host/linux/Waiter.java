@@ -31,8 +31,17 @@ public final class Waiter implements AutoCloseable {
 
     /** The timeout is exact to the kernel's timer slack, 50 µs by default. */
     public void await(long timeoutNs) {
+        await(polls, timeoutNs);
+    }
+
+    /** Only {@link #wake} ends it early. */
+    public void nap(long timeoutNs) {
+        await(1, timeoutNs);
+    }
+
+    private void await(int watched, long timeoutNs) {
         memory.bytes().putLong(TIMEOUT, timeoutNs / Timing.SECOND).putLong(TIMEOUT + 8, timeoutNs % Timing.SECOND);
-        Syscall.PPOLL.call(memory.address() + POLLS, polls, memory.address() + TIMEOUT);
+        Syscall.PPOLL.call(memory.address() + POLLS, watched, memory.address() + TIMEOUT);
         if (memory.bytes().getShort(POLLS + 6) != 0) {
             Syscall.READ.call(eventFd, memory.address() + DISCARD, Long.BYTES);
         }

@@ -131,6 +131,7 @@ public final class Publisher {
         }
         framesSent.add(leases.size());
         flushAtNs = Math.min(flushAtNs, leasesByRoom.size() > MANY_ROOMS ? now + LINGER_NS : now);
+        env.gatherUntil(flushAtNs); // the company may as well wait in the socket
     }
 
     public long onTick() {

@@ -29,6 +29,12 @@ public interface Env {
         post(() -> done.accept(work.get()));
     }
 
+    /**
+     * Lets datagrams that arrive before then wait to be read together, which saves waking for each. Ticks and tasks
+     * still come on time.
+     */
+    default void gatherUntil(long timeNs) {}
+
     /** The share of the last moments, from 0 to 1, for which this machine's busiest thread had work. */
     default double load() {
         return 0;
