@@ -143,7 +143,9 @@ class HostileClientTest {
                 }
                 return List.of(
                         withHoles.toBytes(),
-                        new SpeakMessage.Ping(0, false).write(new Writer()).toBytes());
+                        new SpeakMessage.Ping(0, false, false)
+                                .write(new Writer())
+                                .toBytes());
             });
         }
         assertThat(bystanders.receivedBytes()).isPositive();

@@ -25,6 +25,7 @@ final class Connection {
     final PeerClock clock = new PeerClock();
     long heardNs;
     boolean idle;
+    boolean rests;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Address onTrial;
     private long trialAskedNs;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.protocol.secure.ReplayWindow;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -52,7 +53,8 @@ final class Microphone {
 
     /** An idle source gives way to one that has audio. Two idle ones leave things as they are. */
     private boolean keepsOut(Connection holder, Connection claimant, long nowNs) {
-        return isLive(holder) && nowNs - holder.heardNs < DEAD_AFTER_NS && (claimant.idle || !holder.idle);
+        long deadAfterNs = DEAD_AFTER_NS + (holder.rests ? SpeakMessage.Ping.REST_NS : 0);
+        return isLive(holder) && nowNs - holder.heardNs < deadAfterNs && (claimant.idle || !holder.idle);
     }
 
     boolean isLive(Connection connection) {

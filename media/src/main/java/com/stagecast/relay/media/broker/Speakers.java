@@ -44,6 +44,9 @@ final class Speakers implements Guests {
     private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
     private static final long SWEEP_INTERVAL_NS = Timing.SECOND;
 
+    /** Pings cost 15 datagrams a second for each speaker. Among many, most are quiet, and that is more than the audio. */
+    private static final int CROWDED_ABOVE = 250;
+
     /** More frames than this in a row are not a hole to repair: most would be too old. */
     private static final int LONGEST_HOLE = 64;
 
@@ -57,6 +60,7 @@ final class Speakers implements Guests {
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
     private final FrameBuffer frame = new FrameBuffer();
+    private final Reminders reminders = new Reminders(each -> inform(each, each.session.peer()));
     private int checking;
     private long sweepAtNs;
 
@@ -116,10 +120,15 @@ final class Speakers implements Guests {
         connection.heardNs = now;
         switch (in.choice(MESSAGES)) {
             case FRAMES -> onFrames(connection, in, now);
-            case CLOCK -> connection.onClock(from, in.u64(), in.varint(), now);
+            case CLOCK -> {
+                long askedNs = in.u64();
+                connection.onClock(from, askedNs, in.varint(), now);
+                reminders.onEcho(connection, askedNs);
+            }
             case PING -> {
                 SpeakMessage.Ping ping = SpeakMessage.Ping.read(in);
                 connection.idle = ping.idle();
+                connection.rests = ping.rests();
                 claim(connection, ping.base(), from);
             }
             case GOODBYE -> disconnect(connection);
@@ -138,7 +147,7 @@ final class Speakers implements Guests {
             byRoom.values().removeIf(room -> room.values().removeIf(this::isUnused) && room.isEmpty());
             env.counters().get("speakers").set(bySession.size());
         }
-        return sweepAtNs;
+        return Math.min(sweepAtNs, reminders.onTick(now));
     }
 
     private void connect(Session session, SpeakMessage.Hello hello, SpeakerCheck.Accepted accepted) {
@@ -221,6 +230,7 @@ final class Speakers implements Guests {
     }
 
     private void inform(Connection connection) {
+        reminders.onNews(connection, env.nowNs());
         inform(connection, connection.session.peer());
     }
 
@@ -240,9 +250,17 @@ final class Speakers implements Guests {
                 microphone.highest(),
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),
-                connection.pass);
+                connection.pass,
+                mayRest(connection));
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status.askedNs());
+    }
+
+    /** Not with a twin, which must notice its death at once, nor before its frames can be dated. */
+    private boolean mayRest(Connection connection) {
+        return bySession.size() > CROWDED_ABOVE
+                && connection.microphone.connections.size() == 1
+                && connection.clock.isKnown();
     }
 
     private @Nullable Address brokerOf(Room room, Lane lane) {
@@ -277,6 +295,7 @@ final class Speakers implements Guests {
 
     private void disconnect(Connection connection) {
         bySession.remove(connection.session.id());
+        reminders.forget(connection);
         connection.microphone.connections.remove(connection);
     }
 }

@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.speak;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,17 +56,20 @@ public enum SpeakMessage {
      *
      * @param base the highest that any broker has given this source, or 0
      * @param idle whether this is a yielding source with no audio to send, which keeps no other source out
+     * @param rests whether the next may be {@link #REST_NS} away, as a status has allowed
      */
-    public record Ping(long base, boolean idle) {
+    public record Ping(long base, boolean idle, boolean rests) {
+        public static final long REST_NS = Timing.SECOND;
+
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 104;
 
         public Writer write(Writer out) {
-            return PING.start(out).varint(base).bool(idle).padTo(BYTES);
+            return PING.start(out).varint(base).bool(idle).bool(rests).padTo(BYTES);
         }
 
         public static Ping read(Reader in) {
-            Ping ping = new Ping(in.varint(), in.bool());
+            Ping ping = new Ping(in.varint(), in.bool(), in.bool());
             in.skip(BYTES - in.position());
             return ping;
         }
@@ -78,6 +82,7 @@ public enum SpeakMessage {
      * @param grant the grant to speak under, or 0
      * @param base where this source's sequences start, above those of every earlier source; 0 while it must wait
      * @param highest the highest sequence that the broker has admitted from this speaker
+     * @param mayRest whether the broker has so many speakers that this one should ping seldom while it is quiet
      */
     public record Status(
             long askedNs,
@@ -87,7 +92,8 @@ public enum SpeakMessage {
             long highest,
             @Nullable Address brokerA,
             @Nullable Address brokerB,
-            byte[] pass) {
+            byte[] pass,
+            boolean mayRest) {
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -95,7 +101,7 @@ public enum SpeakMessage {
                     .varint(grant)
                     .varint(base)
                     .varint(highest);
-            return optional(optional(out, brokerA), brokerB).bytes(pass);
+            return optional(optional(out, brokerA), brokerB).bytes(pass).bool(mayRest);
         }
 
         public static Status read(Reader in) {
@@ -107,7 +113,8 @@ public enum SpeakMessage {
                     in.varint(),
                     optional(in),
                     optional(in),
-                    in.bytes());
+                    in.bytes(),
+                    in.remaining() > 0 && in.bool());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

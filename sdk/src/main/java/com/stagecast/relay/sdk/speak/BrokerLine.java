@@ -26,7 +26,11 @@ final class BrokerLine {
     private @Nullable Address broker;
     private @Nullable Session session;
     private @Nullable Dialer dialer;
-    private long heardNs;
+    private long upUntilNs;
+    private long pingedNs;
+    private boolean answered;
+    private boolean mayRest;
+    private boolean rests;
     private long dialAtNs;
 
     BrokerLine(Env env, Trust trust, Supplier<SpeakMessage.Hello> hello) {
@@ -47,7 +51,24 @@ final class BrokerLine {
     }
 
     boolean isUp() {
-        return session != null && env.nowNs() - heardNs < DOWN_AFTER_NS;
+        return session != null && env.nowNs() < upUntilNs;
+    }
+
+    /** For each regular turn to ping. A quiet speaker that the broker lets rest skips most of them. */
+    void ping(Writer out, long base, boolean idle, boolean quiet) {
+        long nowNs = env.nowNs();
+        boolean rested = rests;
+        rests = quiet && mayRest;
+        if (!rested || !rests || !answered || nowNs - pingedNs >= SpeakMessage.Ping.REST_NS) {
+            pingedNs = nowNs;
+            answered = false;
+            send(new SpeakMessage.Ping(base, idle, rests).write(out));
+        }
+    }
+
+    void onStatus(SpeakMessage.Status status) {
+        answered = true;
+        mayRest = status.mayRest();
     }
 
     void send(Writer message) {
@@ -80,7 +101,7 @@ final class BrokerLine {
         if (message != null) {
             session = candidate;
             dialer = null;
-            heardNs = env.nowNs();
+            upUntilNs = env.nowNs() + DOWN_AFTER_NS + (rests ? SpeakMessage.Ping.REST_NS : 0);
         }
         return message;
     }

@@ -25,6 +25,9 @@ public final class SpeakerMachine implements Machine {
     /** While another source is live, a yielding one asks this often whether it has died. */
     private static final long WAITING_PING_INTERVAL_NS = 40 * Timing.MS;
 
+    /** No more audio than this between two turns to ping is an encoder's comfort noise, and not speech. */
+    private static final long QUIET_US = 40_000;
+
     /** A yielding source that has been offered no frame for this long makes way for one that has. */
     private static final long IDLE_AFTER_NS = 200 * Timing.MS;
 
@@ -58,6 +61,7 @@ public final class SpeakerMachine implements Machine {
     private long wokeNs;
     private long vouchedFromNs = Long.MIN_VALUE;
     private long pingAtNs;
+    private long spokenUs;
     private long tailAtNs;
     private int tailsLeft;
     private @Nullable Reason refusal;
@@ -114,6 +118,7 @@ public final class SpeakerMachine implements Machine {
         Frame frame = take.frame(grant, base, count, mediaUs, payload, durationUs, captureNs);
         recent.add(frame, env.nowNs());
         recent.sendNewest(this::sendToBoth);
+        spokenUs += durationUs;
         tailsLeft = TAIL_REPEATS;
         tailAtNs = env.nowNs() + durationUs * 1000L + TAIL_INTERVAL_NS;
         return frame;
@@ -159,8 +164,11 @@ public final class SpeakerMachine implements Machine {
             pingAtNs = 0;
         }
         if (now >= pingAtNs) {
+            // A yielding source is weighed against its twins by its pings, and one that is due at once has news.
+            boolean quiet = !yields && pingAtNs != 0 && spokenUs <= QUIET_US;
+            spokenUs = 0;
             pingAtNs = now + (waiting && grant != 0 && !idle ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
-            sendToBoth(new SpeakMessage.Ping(base, idle).write(out));
+            lines.forEach(line -> line.ping(out, base, idle, quiet));
         }
         if (tailsLeft > 0 && now >= tailAtNs) {
             tailsLeft--;
@@ -207,6 +215,7 @@ public final class SpeakerMachine implements Machine {
         recent.forgetCapturedBefore(vouchedFromNs);
         line.send(SpeakMessage.CLOCK.start(out).u64(status.askedNs()).varint(env.nowNs() / 1000));
 
+        line.onStatus(status);
         refusal = null;
         pass = status.pass();
         waiting = status.base() == 0;

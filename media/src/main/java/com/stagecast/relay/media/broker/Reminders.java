@@ -1,0 +1,46 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Repeats news, such as a grant, to speakers at rest until they echo it: their next ping is too far off to fetch it. */
+final class Reminders {
+    private static final long EVERY_NS = 200 * Timing.MS;
+
+    private final Map<Connection, Long> toldNs = new LinkedHashMap<>();
+    private final Consumer<Connection> remind;
+    private long dueNs;
+
+    Reminders(Consumer<Connection> remind) {
+        this.remind = remind;
+    }
+
+    void onNews(Connection connection, long nowNs) {
+        if (connection.rests) {
+            dueNs = toldNs.isEmpty() ? nowNs + EVERY_NS : dueNs;
+            toldNs.put(connection, nowNs);
+        }
+    }
+
+    void onEcho(Connection connection, long askedNs) {
+        toldNs.computeIfPresent(connection, (_, sinceNs) -> askedNs >= sinceNs ? null : sinceNs);
+    }
+
+    void forget(Connection connection) {
+        toldNs.remove(connection);
+    }
+
+    /** Returns when to call again. */
+    long onTick(long nowNs) {
+        if (nowNs >= dueNs && !toldNs.isEmpty()) {
+            dueNs = nowNs + EVERY_NS;
+            toldNs.values().removeIf(sinceNs -> nowNs - sinceNs > SpeakMessage.Ping.REST_NS);
+            List.copyOf(toldNs.keySet()).forEach(remind);
+        }
+        return toldNs.isEmpty() ? Long.MAX_VALUE : dueNs;
+    }
+}
