@@ -14,7 +14,7 @@ public final class Bench {
     /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
     public static int run(Trial trial) throws IOException {
         Jvm jvm = Jvm.LOADED
-                .with("-Xmx3g")
+                .with("-Xmx3g", "-XX:SoftMaxHeapSize=2g")
                 .running(Bench.class)
                 .under(trial.loadCpus().pin())
                 .owned();
