@@ -63,7 +63,37 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeGroupIds>org.bouncycastle</excludeGroupIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- The JVM checks a signed jar's 1.7 MB of digests at every start, and keeps its classes out of start caches. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <property name="unsigned" value="${project.build.directory}/bouncycastle-${bouncycastle.version}.jar"/>
+                <property name="left.out" value="META-INF/*.SF,META-INF/*.RSA,META-INF/*.DSA,**/*.MF,**/module-info.class"/>
+                <jar destfile="${unsigned}" duplicate="preserve" level="1">
+                  <manifest>
+                    <attribute name="Multi-Release" value="true"/>
+                  </manifest>
+                  <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}" excludes="${left.out}"/>
+                  <zipfileset src="${org.bouncycastle:bcutil-jdk18on:jar}" excludes="${left.out}"/>
+                  <zipfileset src="${org.bouncycastle:bcpkix-jdk18on:jar}" excludes="${left.out}"/>
+                  <zipfileset src="${org.bouncycastle:bctls-jdk18on:jar}" excludes="${left.out}"/>
+                </jar>
+                <copy file="${unsigned}" todir="${project.build.directory}/lib"/>
+              </target>
             </configuration>
           </execution>
         </executions>

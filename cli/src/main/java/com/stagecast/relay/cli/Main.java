@@ -12,6 +12,7 @@ import com.stagecast.relay.cli.cluster.DownCommand;
 import com.stagecast.relay.cli.cluster.InitCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.cli.cluster.NodeCommand;
+import com.stagecast.relay.cli.cluster.PrepareCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
 import com.stagecast.relay.cli.cluster.UpCommand;
 import com.stagecast.relay.cli.drill.DemoCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             WebhookCommand.class,
             ClusterCommand.class,
             InitCommand.class,
+            PrepareCommand.class,
             NodeCommand.class,
             KeysCommand.class,
             SpeakCommand.class,

@@ -43,7 +43,7 @@ public final class Edge implements Signalling.Openers {
     private final Ingest ingest;
     private final @Nullable RtpPort rtp;
 
-    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, Ports ports) throws IOException {
+    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, DtlsIdentity identity, Ports ports) throws IOException {
         this.context = context;
         this.voice = voice;
         this.config = config;
@@ -53,7 +53,7 @@ public final class Edge implements Signalling.Openers {
         ingest = new Ingest(context, voice.mesh().catalog(), relay, ports, timers);
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
-        webRtc = new WebRtcPort(webRtcSocket.env(), new DtlsIdentity());
+        webRtc = new WebRtcPort(webRtcSocket.env(), identity);
         playback = new Playback(context, voice, webRtc, timers);
         webRtcSocket.start().accept(new Machine() {
             @Override

@@ -1,8 +1,13 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.local.StartCache;
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,6 +22,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        StartCache.makeLater(Jvm.LOADED);
         NodeMain.run(cluster.dir(), name);
         return 0;
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.server.local.LocalNode;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
@@ -102,7 +103,8 @@ public final class UpCommand implements Callable<Integer> {
         }
         try {
             for (String name : missing) {
-                nodes.start(name, Jvm.LIGHT.under(List.of("setsid"))); // so that it outlives the terminal
+                // In a session of its own, so that it outlives the terminal.
+nodes.start(name, Jvm.LIGHT.running(LocalNode.class).under(List.of("setsid")));
             }
             nodes.awaitReady(READY_WITHIN);
         } catch (IOException e) {

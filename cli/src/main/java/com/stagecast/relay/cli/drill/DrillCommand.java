@@ -127,7 +127,7 @@ public final class DrillCommand implements Callable<Integer> {
 
     /** A JVM can neither enter a network namespace nor size itself for other cores once it runs. */
     private int restartUnder(List<String> prefix) throws IOException {
-        return new Jvm(prefix, ManagementFactory.getRuntimeMXBean().getInputArguments(), Main.class)
+        return new Jvm("", prefix, ManagementFactory.getRuntimeMXBean().getInputArguments(), Main.class)
                 .with("-D" + RESTARTED + "=true")
                 .run(spec.root().commandLine().getParseResult().originalArgs().toArray(String[]::new));
     }

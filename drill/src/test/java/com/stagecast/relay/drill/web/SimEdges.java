@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.web;
 
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -42,7 +43,7 @@ final class SimEdges {
             EdgeConfig config = new EdgeConfig(node.node().address(), Map.of(), _ -> true);
             edges.put(
                     node.node().name(),
-                    new Edge(node.context(), node.machine(VoiceServer.class), config, port -> open(node, port)));
+                    new Edge(node.context(), node.machine(VoiceServer.class), config, new DtlsIdentity(), port -> open(node, port)));
         }
     }
 

@@ -1,21 +1,24 @@
 package com.stagecast.relay.server.local;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * How to start another process from this one's Java and classes.
  *
+ * @param kind names its {@link StartCache}; empty for none
  * @param prefix a command that runs the rest, such as {@code taskset -c 3}
  */
-public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
+public record Jvm(String kind, List<String> prefix, List<String> options, Class<?> main) {
     private static final List<String> ALWAYS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -24,6 +27,7 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
 
     /** For a node under real load. The launcher gives {@code stagecast node} the same collector, headers and compiler. */
     public static final Jvm LOADED = new Jvm(
+            "loaded",
             List.of(),
             List.of(
                     "-XX:+UseZGC",
@@ -39,6 +43,7 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
 
     /** For many nodes on a small machine: quick to start and lean, and enough for a few hundred listeners each. */
     public static final Jvm LIGHT = new Jvm(
+            "light",
             List.of(),
             List.of(
                     "-XX:+UseSerialGC",
@@ -52,16 +57,23 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
                     "-XX:-BytecodeVerificationRemote"),
             NodeMain.class);
 
+    private static final AtomicBoolean HAS_WAITED = new AtomicBoolean();
+
+    Jvm uncached() {
+        return new Jvm("", prefix, options, main);
+    }
+
     public Jvm running(Class<?> otherMain) {
-        return new Jvm(prefix, options, otherMain);
+        return new Jvm(kind, prefix, options, otherMain);
     }
 
     public Jvm under(List<String> command) {
-        return new Jvm(Stream.concat(prefix.stream(), command.stream()).toList(), options, main);
+        return new Jvm(kind, Stream.concat(prefix.stream(), command.stream()).toList(), options, main);
     }
 
     public Jvm with(String... more) {
-        return new Jvm(prefix, Stream.concat(options.stream(), Stream.of(more)).toList(), main);
+        return new Jvm(
+                kind, prefix, Stream.concat(options.stream(), Stream.of(more)).toList(), main);
     }
 
     /** A process that ends if this one dies, provided that its main class calls {@link NodeMain#exitWithOwner}. */
@@ -73,6 +85,7 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
         List<String> command = new ArrayList<>(prefix);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ALWAYS);
+        command.addAll(cacheOptions());
         command.addAll(options);
         command.add(main.getName());
         command.addAll(List.of(arguments));
@@ -89,12 +102,29 @@ public record Jvm(List<String> prefix, List<String> options, Class<?> main) {
     /** The class path goes by the environment, since it would push the arguments out of sight in {@code ps}. */
     public ProcessBuilder builder(String... arguments) {
         ProcessBuilder builder = new ProcessBuilder(command(arguments));
-        builder.environment()
-                .put(
-                        "CLASSPATH",
-                        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                                .collect(Collectors.joining(File.pathSeparator)));
+        builder.environment().put("CLASSPATH", String.join(File.pathSeparator, classPath()));
         return builder;
+    }
+
+    static List<String> classPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .toList();
+    }
+
+    /**
+     * The first process for a real load waits for its cache to be made, so that one that later replaces a victim need
+     * not. A light one would lose more by waiting than it gained.
+     */
+    private List<String> cacheOptions() {
+        StartCache cache = StartCache.ofLauncher().orElse(null);
+        if (cache == null || kind.isEmpty()) {
+            return List.of();
+        }
+        if (kind.equals(LOADED.kind) && !HAS_WAITED.getAndSet(true) && !cache.has(LOADED)) {
+            System.err.println("Making the start cache (once for each build)...");
+            cache.tryToMake(LOADED);
+        }
+        return cache.options(this);
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
@@ -35,6 +36,8 @@ final class Edges {
             Port port = fansOut ? loop.open(local, config.tuning().webRtcSending()) : loop.open(local);
             return new Ports.Opened(port, port::start, port::close);
         };
-        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, ports));
+        // Made here, since the voice thread is already dialling its cell.
+        DtlsIdentity identity = new DtlsIdentity();
+        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, identity, ports));
     }
 }

@@ -7,11 +7,16 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.net.Impairment;
 
 /**
- * Lets another main class stand between a node's roles and the world, as a drill does to inject faults. Each method is
- * called once for a role, on that role's thread. {@code stagecast node} always uses {@link #NONE}.
+ * Lets another main class stand between a node's roles and the world, as a drill does to inject faults. A method that
+ * takes a role is called once for it, on that role's thread. {@code stagecast node} always uses {@link #NONE}.
  */
 public interface Hooks {
     Hooks NONE = new Hooks() {};
+
+    /** Whether the threads that carry audio ask to go ahead of all others on the machine. */
+    default boolean putsAudioFirst() {
+        return true;
+    }
 
     default Env env(Role role, Env real) {
         return real;

@@ -107,15 +107,11 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void startRoles() throws IOException {
-        if (config.node().has(Role.VOICE)) {
-            Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
-            health.readyWhen("voice is warming up", () -> !warmUp.isAlive());
-        }
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE ? config.tuning().sending() : Sending.UDP;
             MachineLoop loop = keep(MachineLoop.bind(label(role), config.bindOf(role), sending));
-            if (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER) {
+            if (hooks.putsAudioFirst() && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER)) {
                 loop.putFirst();
             }
             switch (role) {
@@ -124,6 +120,7 @@ public final class RunningNode implements AutoCloseable {
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
+                    warmUp(loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
                     serveEdges(loop, voice);
                     startCanary(loop, voice);
@@ -134,6 +131,11 @@ public final class RunningNode implements AutoCloseable {
             health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
         }
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    private void warmUp(Counter realJoins) {
+        Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(realJoins));
+        health.readyWhen("voice is warming up", () -> !warmUp.isAlive());
     }
 
     private VoiceServer voiceServer(NodeContext context) {
@@ -148,8 +150,10 @@ public final class RunningNode implements AutoCloseable {
             keep(new DemoBackend(dir, credentials, routes));
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
-        keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters))
-                .execute(Priority.MIXED::take);
+        HttpServer server = keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters));
+        if (hooks.putsAudioFirst()) {
+            server.execute(Priority.MIXED::take);
+        }
     }
 
     private void startCanary(MachineLoop loop, Started<VoiceServer> voice) throws IOException {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
@@ -33,6 +34,7 @@ import java.util.Random;
  */
 final class WarmUp implements Env {
     private static final int JOINS = 1500;
+    private static final int ENOUGH_REAL_JOINS = 20;
     private static final long LONGEST_NS = 2 * Timing.SECOND;
     private static final Address NOWHERE = Address.ipv4(0, 0);
 
@@ -52,10 +54,11 @@ final class WarmUp implements Env {
 
     private WarmUp() {}
 
-    static void run() {
+    /** Real joins teach the compiler as well and need the core, so it stops once they come. */
+    static void run(Counter realJoins) {
         long untilNs = System.nanoTime() + LONGEST_NS;
         WarmUp warmUp = new WarmUp();
-        for (int i = 0; i < JOINS && System.nanoTime() - untilNs < 0; i++) {
+        for (int i = 0; i < JOINS && realJoins.value() < ENOUGH_REAL_JOINS && System.nanoTime() - untilNs < 0; i++) {
             warmUp.join("listener-" + i);
         }
     }

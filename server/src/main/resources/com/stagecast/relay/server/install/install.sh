@@ -15,6 +15,9 @@ chmod 700 "$home/data"
 printf 'net.core.rmem_max = 4194304\nnet.core.wmem_max = 4194304\n' >/etc/sysctl.d/60-stagecast.conf
 sysctl -q -p /etc/sysctl.d/60-stagecast.conf
 
+install -d -o stagecast /var/cache/stagecast
+(cd / && runuser -u stagecast -- env STAGECAST_CACHE=/var/cache/stagecast /opt/stagecast/stagecast prepare)
+
 cp "$home/install/stagecast@.service" "$home/install/$host/stagecast.target" /etc/systemd/system/
 systemctl daemon-reload
 systemctl enable stagecast.target

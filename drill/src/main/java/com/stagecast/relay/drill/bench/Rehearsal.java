@@ -1,0 +1,101 @@
+package com.stagecast.relay.drill.bench;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.drill.isolation.Network;
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.server.node.Hooks;
+import com.stagecast.relay.server.node.RunningNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/** A whole cluster inside this process, on loopback and with throw-away keys, and a short show on it. */
+public final class Rehearsal implements AutoCloseable {
+    private static final int NODES = 5;
+    private static final int WAVE = 100;
+    private static final long PATIENCE_NS = 120 * Timing.SECOND;
+
+    /** A real node may be at work on the same cores. */
+    private static final Hooks MODEST = new Hooks() {
+        @Override
+        public boolean putsAudioFirst() {
+            return false;
+        }
+    };
+
+    private final ClusterDir dir;
+    private final List<RunningNode> nodes = new ArrayList<>();
+
+    public Rehearsal(Path folder) throws IOException {
+        dir = ClusterDir.create(folder, ClusterFile.of(Layout.quickToStart(1, 2, 1000, FreePorts.forNodes(NODES))));
+    }
+
+    /** Returns when every node is ready. */
+    public void start() throws IOException {
+        ClusterFile file = dir.read();
+        for (String name : file.names()) {
+            nodes.add(RunningNode.start(dir, name, MODEST));
+        }
+        await(
+                "its nodes",
+                () -> nodes.stream().allMatch(node -> node.whyNotReady().isEmpty()));
+        LocalCluster.probe(file.nodes().getFirst(), "/metrics");
+    }
+
+    /** The holder of the room's floor speaks, until this many listeners have come, heard a frame and gone. */
+    public void play(String room, String holder, int listeners) throws IOException {
+        Relay relay = Relay.resolve(dir.relayUrl());
+        Minter minter = dir.minter();
+        try (Network network = Network.loopback();
+                Swarm studio = network.swarm("caster", false);
+                Visitors visitors = new Visitors(network.swarm("listeners", false), relay)) {
+            String token = mint(minter, holder, room, Claims.Access.SPEAKER);
+            studio.post(() -> {
+                SwarmClient client = studio.open();
+                client.start(new Caster(client, relay, token, 0));
+            });
+            AtomicLong arrived = new AtomicLong();
+            AtomicLong heard = new AtomicLong();
+            await("its listeners", () -> {
+                long done = heard.addAndGet(visitors.take().waitsUs().getTotalCount());
+                // One more in any case, since a visitor may have given up on a busy machine.
+                do {
+                    visitors.arrive(mint(minter, "fan-" + arrived.incrementAndGet(), room, Claims.Access.LISTENER));
+                } while (arrived.get() < Math.min(listeners, done + WAVE));
+                return done >= listeners;
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(RunningNode::close);
+    }
+
+    private static String mint(Minter minter, String participant, String room, Claims.Access access) {
+        long nowMs = System.currentTimeMillis();
+        return minter.mint(new Claims(participant, room, access, nowMs, nowMs + PATIENCE_NS / Timing.MS));
+    }
+
+    private static void await(String what, BooleanSupplier done) throws IOException {
+        long deadlineNs = System.nanoTime() + PATIENCE_NS;
+        while (!done.getAsBoolean()) {
+            if (System.nanoTime() > deadlineNs) {
+                throw new IOException("the rehearsal waited in vain for " + what);
+            }
+            Testbed.sleepUntil(System.nanoTime() + 20 * Timing.MS);
+        }
+    }
+}
