@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.drill;
 
+import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.drill.hosts.Plan;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class PlanCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Scenario scenario = Scenario.read(scenarioFile);
-        Plan plan = new Plan(seed == null ? scenario : scenario.withSeed(seed), Files.readString(hostsFile));
+        Plan plan = new Plan(seed == null ? scenario : scenario.withSeed(seed), Table.load(hostsFile));
         plan.write(folder);
         plan.describe().forEach(System.out::println);
         return 0;

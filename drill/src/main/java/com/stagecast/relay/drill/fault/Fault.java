@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.fault;
 
+import com.stagecast.relay.server.config.Spelling;
+
 /**
  * One fault of a scenario. An enum constant's name, in lower case, is its name there.
  *

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.fault;
 
+import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.Map;
 import java.util.Set;

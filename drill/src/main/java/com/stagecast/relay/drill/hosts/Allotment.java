@@ -1,6 +1,6 @@
 package com.stagecast.relay.drill.hosts;
 
-import com.stagecast.relay.drill.fault.Spelling;
+import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.rig.Layout;

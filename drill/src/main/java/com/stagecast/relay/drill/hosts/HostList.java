@@ -1,9 +1,9 @@
 package com.stagecast.relay.drill.hosts;
 
+import com.stagecast.relay.server.config.Table;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import com.stagecast.relay.drill.scenario.Table;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -55,11 +55,7 @@ public record HostList(
 
     /** Throws {@link IllegalArgumentException}, with the cause, for a list that cannot be used. */
     public static HostList parse(String toml) {
-        try {
-            return Table.read(new TomlMapper().readTree(toml), "", HostList::read);
-        } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException("the host list is not TOML: " + e.getOriginalMessage(), e);
-        }
+        return Table.parse(toml, HostList::read);
     }
 
     public Host host(String name) {

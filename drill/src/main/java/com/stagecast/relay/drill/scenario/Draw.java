@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.random.RandomGenerator;
 
 /** A number that is drawn afresh for each use. */
@@ -8,6 +10,28 @@ public sealed interface Draw {
 
     static Draw of(double value) {
         return new Uniform(value, value);
+    }
+
+    static Draw read(Table in, String key) {
+        return read(in, key, ZERO, 0, Table.MAX);
+    }
+
+    static Draw read(Table in, String key, Draw fallback, double min, double max) {
+        JsonNode value = in.get(key);
+        if (value.isMissingNode()) {
+            return fallback;
+        }
+        if (value.isObject()) {
+            return in.table(key, table -> LogNormal.read(table, Math.max(min, 1e-6), max));
+        }
+        if (!value.isArray()) {
+            return of(in.within(key, value, min, max));
+        }
+        if (value.size() != 2) {
+            throw in.bad(key, "must be a number, [low, high] or { median, p99, max }, not " + value);
+        }
+        double low = in.within(key, value.get(0), min, max);
+        return new Uniform(low, in.within(key, value.get(1), low, max));
     }
 
     double next(RandomGenerator random);
@@ -37,6 +61,13 @@ public sealed interface Draw {
     /** Written {@code { median, p99, max }}. */
     record LogNormal(double median, double p99, double max) implements Draw {
         private static final double SIGMAS_AT_P99 = 2.3263;
+
+        private static Draw read(Table in, double min, double max) {
+            in.require("median", "p99", "max");
+            double median = in.within("median", in.get("median"), min, max);
+            double p99 = in.within("p99", in.get("p99"), median, max);
+            return new LogNormal(median, p99, in.within("max", in.get("max"), p99, max));
+        }
 
         @Override
         public double min() {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
 import java.util.List;
 
 /**

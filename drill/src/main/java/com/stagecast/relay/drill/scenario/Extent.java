@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.drill.rig.Scale;
 import java.util.List;
@@ -12,7 +13,7 @@ record Extent(long runNs, Scale scale) {
         if (in.number("run_s", 0, 86_400) < 1) {
             throw in.bad("run_s", "must be at least 1");
         }
-        Draw regionRttMs = in.draw("region_rtt_ms");
+        Draw regionRttMs = Draw.read(in, "region_rtt_ms");
         return new Extent(
                 in.secondsAsNs("run_s"),
                 new Scale(

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
+
 /**
  * What clients do besides listening.
  *
@@ -15,14 +17,14 @@ public record Habits(Draw clockOffsetMs, Draw addressChangeEveryS, Episode stopR
                 in.require("share", "restart_after_ms");
             }
             return new Impatience(
-                    in.share("share"), in.draw("restart_after_ms", Draw.ZERO, 10, Table.MAX), in.share("abandon"));
+                    in.share("share"), Draw.read(in, "restart_after_ms", Draw.ZERO, 10, Table.MAX), in.share("abandon"));
         }
     }
 
     static Habits read(Table in) {
         return new Habits(
-                in.draw("client_clock_offset_ms", Draw.ZERO, -1e12, 1e12),
-                in.draw("address_change_every_s", Draw.ZERO, 0.1, Table.MAX),
+                Draw.read(in, "client_clock_offset_ms", Draw.ZERO, -1e12, 1e12),
+                Draw.read(in, "address_change_every_s", Draw.ZERO, 0.1, Table.MAX),
                 in.table("stop_reading", Episode::read),
                 in.table("impatient", Impatience::read));
     }

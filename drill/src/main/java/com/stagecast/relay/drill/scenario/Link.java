@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
+
 /**
  * The network between a client and every server, in both directions.
  *
@@ -28,13 +30,13 @@ public record Link(
         }
         return new Link(
                 name,
-                in.draw("rtt_ms"),
-                in.draw("jitter_ms"),
+                Draw.read(in, "rtt_ms"),
+                Draw.read(in, "jitter_ms"),
                 in.share("loss"),
-                in.draw("burst_packets", Draw.of(1), 1, 10_000),
+                Draw.read(in, "burst_packets", Draw.of(1), 1, 10_000),
                 in.share("reorder"),
                 in.share("duplicate"),
-                in.draw("stall_every_s", Draw.ZERO, 0.01, Table.MAX),
-                in.draw("stall_ms"));
+                Draw.read(in, "stall_every_s", Draw.ZERO, 0.01, Table.MAX),
+                Draw.read(in, "stall_ms"));
     }
 }

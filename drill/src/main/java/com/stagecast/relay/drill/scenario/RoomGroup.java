@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
 import java.util.Map;
 
 /**
@@ -38,8 +39,8 @@ public record RoomGroup(
                 in.number("zipf", 0, 10),
                 Curve.read(in, "curve"),
                 homeShare(in),
-                in.draw("stay_s", Draw.ZERO, 0.05, Table.MAX),
-                in.draw("room_life_s", Draw.ZERO, 0.5, Table.MAX),
+                Draw.read(in, "stay_s", Draw.ZERO, 0.05, Table.MAX),
+                Draw.read(in, "room_life_s", Draw.ZERO, 0.5, Table.MAX),
                 in.share("same_name_race"),
                 in.has("talk") ? Scenario.named(in, "talk", in.text("talk", ""), "talk", talks) : Talk.STEADY,
                 Turns.read(in));

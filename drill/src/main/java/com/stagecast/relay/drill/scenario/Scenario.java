@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.BadFileException;
+import com.stagecast.relay.server.config.Table;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.stagecast.relay.drill.rig.Scale;
@@ -42,10 +44,7 @@ public record Scenario(
     public record LinkShare(Link link, double share) {}
 
     public static Scenario read(Path file) throws IOException {
-        if (Files.isDirectory(file)) {
-            throw new BadScenarioException(file + " is a folder, not a scenario");
-        }
-        return parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+        return parse(Table.load(file));
     }
 
     public static Scenario parse(String toml) {
@@ -74,14 +73,7 @@ public record Scenario(
     }
 
     private static Scenario parse(String toml, @Nullable Long seed) {
-        try {
-            String text = toml.startsWith("\uFEFF") ? toml.substring(1) : toml;
-            return Table.read(new TomlMapper().readTree(text), "", in -> fromTable(in, text, seed));
-        } catch (JsonProcessingException e) {
-            String where =
-                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-            throw new BadScenarioException("not TOML" + where + ": " + e.getOriginalMessage());
-        }
+        return Table.parse(toml, in -> fromTable(in, toml, seed));
     }
 
     private static Scenario fromTable(Table in, String source, @Nullable Long chosenSeed) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.protocol.wire.Frame;
 
 /** How a speaker talks: a frame every 20 ms for {@code spurtS}, then {@code pauseS} of silence, and so on. */
@@ -20,9 +21,9 @@ public record Talk(Draw frameBytes, Silence silence, Draw spurtS, Draw pauseS) {
 
     static Talk read(Table in) {
         return new Talk(
-                in.draw("frame_bytes", STEADY.frameBytes, MIN_SPEECH_BYTES, Frame.MAX_PAYLOAD_BYTES),
+                Draw.read(in, "frame_bytes", STEADY.frameBytes, MIN_SPEECH_BYTES, Frame.MAX_PAYLOAD_BYTES),
                 in.choice("silence", Silence.NONE),
-                in.draw("spurt_s", STEADY.spurtS, 0.02, Table.MAX),
-                in.draw("pause_s", STEADY.pauseS, 0, Table.MAX));
+                Draw.read(in, "spurt_s", STEADY.spurtS, 0.02, Table.MAX),
+                Draw.read(in, "pause_s", STEADY.pauseS, 0, Table.MAX));
     }
 }

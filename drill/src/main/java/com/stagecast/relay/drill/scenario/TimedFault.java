@@ -1,10 +1,11 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Spelling;
+import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Fault.Pick;
 import com.stagecast.relay.drill.fault.Fault.Target;
-import com.stagecast.relay.drill.fault.Spelling;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,9 +38,9 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
         if (repeat > 1) {
             in.require("every_s");
         }
-        Draw everyS = in.draw("every_s");
+        Draw everyS = Draw.read(in, "every_s");
         List<TimedFault> faults = new ArrayList<>();
-        long atNs = in.draw("at_s").secondsAsNs(random);
+        long atNs = Draw.read(in, "at_s").secondsAsNs(random);
         while (faults.size() < repeat) {
             if (atNs >= runNs) {
                 throw in.bad(faults.isEmpty() ? "at_s" : "repeat", "puts a fault after the end of the run");
@@ -47,7 +48,7 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
             faults.add(new TimedFault(
                     atNs,
                     fault(in, groups, random),
-                    in.has("handoff_after_ms") ? in.draw("handoff_after_ms").millisAsNs(random) : -1,
+                    in.has("handoff_after_ms") ? Draw.read(in, "handoff_after_ms").millisAsNs(random) : -1,
                     in.flag("just_after_ack"),
                     in.secondsAsNs("rejoin_s")));
             atNs += everyS.secondsAsNs(random);
@@ -78,7 +79,7 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
                 kind == Kind.LOSSY ? required(in, "loss", 0, 1).next(random) : 0,
                 byNs(in, kind, random),
                 kind == Kind.CRASH_LOOP ? in.share("duplicate") : 0,
-                in.draw("for_s").secondsAsNs(random));
+                Draw.read(in, "for_s").secondsAsNs(random));
     }
 
     private static long byNs(Table in, Kind kind, RandomGenerator random) {
@@ -86,13 +87,13 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
             case SLOW_DISK -> required(in, "sync_ms", 0, Table.MAX).millisAsNs(random);
             case DELAY -> required(in, "by_ms", 0, Table.MAX).millisAsNs(random);
             case CLOCK_STEP -> required(in, "by_ms", -1e12, 1e12).millisAsNs(random);
-            case CRASH_LOOP -> in.draw("up_s", Draw.of(2), 0.05, Table.MAX).secondsAsNs(random);
+            case CRASH_LOOP -> Draw.read(in, "up_s", Draw.of(2), 0.05, Table.MAX).secondsAsNs(random);
             default -> 0;
         };
     }
 
     private static Draw required(Table in, String key, double min, double max) {
         in.require(key);
-        return in.draw(key, Draw.ZERO, min, max);
+        return Draw.read(in, key, Draw.ZERO, min, max);
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.Table;
+
 /**
  * How the floor of a room changes hands.
  *
@@ -31,7 +33,7 @@ public record Turns(
     static Turns read(Table in) {
         Turns turns = new Turns(
                 in.whole("speakers", 1, 1, 100),
-                in.draw("turn_s", Draw.ZERO, 0.05, Table.MAX),
+                Draw.read(in, "turn_s", Draw.ZERO, 0.05, Table.MAX),
                 in.choice("handoff", Handoff.BARRIER) == Handoff.FAST,
                 in.flag("speakers_in_different_cells"),
                 in.share("contested"),

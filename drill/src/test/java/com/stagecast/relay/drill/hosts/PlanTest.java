@@ -95,7 +95,7 @@ class PlanTest {
     void namesWhatIsWrongWithAHostList() {
         Map.of(
                         APART.replace("cores = 2", "cores = 2, size = 1"),
-                        "unknown key hosts[4].size",
+                        "unknown key hosts[\"studio\"].size",
                         APART.replace("[\"core\"]", "[\"cor\"]"),
                         "must be one of core",
                         APART.replace("[\"core\"]", "[]"),

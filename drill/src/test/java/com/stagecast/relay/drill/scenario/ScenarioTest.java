@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.server.config.BadFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,7 +48,7 @@ class ScenarioTest {
                     """)
     void namesWhatIsWrong(String lines, String message) {
         assertThatThrownBy(() -> Scenario.parse(LEAST + lines.replace(';', '\n')))
-                .isInstanceOf(BadScenarioException.class)
+                .isInstanceOf(BadFileException.class)
                 .hasMessageContaining(message);
     }
 
@@ -85,7 +86,7 @@ class ScenarioTest {
                                 + value);
                 try {
                     assertThat(Scenario.parse(String.join("\n", lines)).rooms()).isNotEmpty();
-                } catch (BadScenarioException e) {
+                } catch (BadFileException e) {
                     refused++;
                 }
             }

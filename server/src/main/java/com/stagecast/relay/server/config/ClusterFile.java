@@ -22,10 +22,9 @@ public record ClusterFile(List<NodeConfig> nodes) {
     }
 
     public static ClusterFile read(Path file) throws IOException {
+        String toml = Table.load(file);
         try {
-            return parse(Files.readString(file));
-        } catch (CharacterCodingException e) {
-            throw new IllegalArgumentException(file + " is not UTF-8 text, as TOML must be", e);
+            return parse(toml);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
@@ -33,9 +32,10 @@ public record ClusterFile(List<NodeConfig> nodes) {
 
     /** Throws {@link IllegalArgumentException}, with the place and the cause, for a file that is not right. */
     public static ClusterFile parse(String toml) {
-        Table top = Table.parse(toml).allow(List.of("node"));
-        ClusterFile file =
-                new ClusterFile(top.tables("node").stream().map(NodeTable::read).toList());
+        ClusterFile file = Table.parse(toml, top -> {
+            top.allow(List.of("node"));
+            return new ClusterFile(top.tables("node", NodeTable::read));
+        });
         Soundness.check(file.seeds());
         return file;
     }

@@ -21,7 +21,7 @@ public record EdgeSettings(List<String> rtpFrom, boolean demoBackend) {
             try {
                 rule(network);
             } catch (IllegalArgumentException e) {
-                throw in.bad("rtp_from must list networks such as \"10.1.0.0/24\", not \"" + network + "\"");
+                throw in.bad("rtp_from", "must list networks such as \"10.1.0.0/24\", not \"" + network + "\"");
             }
         }
         return new EdgeSettings(in.texts("rtp_from"), in.flag("demo_backend"));

@@ -43,11 +43,11 @@ final class NodeTable {
     static NodeConfig read(Table in) {
         in.allow(KEYS);
         List<Role> roles = in.texts("roles").stream()
-                .map(role -> choice(in, "roles", role, Role.values()))
+                .map(role -> in.choice("roles", role, Role.class))
                 .distinct()
                 .toList();
         if (roles.isEmpty()) {
-            throw in.bad("roles must name at least one of " + words(Role.values()));
+            throw in.bad("roles", "must name at least one of " + words(Role.values()));
         }
         onlyFor(in, roles, List.of("cell"), Role.VOICE, Role.BRIDGE, Role.DIRECTORY);
         onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
@@ -60,16 +60,16 @@ final class NodeTable {
                 name(in, "name"),
                 roles,
                 isInCell(roles) ? name(in, "cell") : "",
-                isInLane(roles) ? choice(in, "lane", in.text("lane"), Lane.values()) : Lane.A,
+                isInLane(roles) ? in.choice("lane", in.text("lane"), Lane.class) : Lane.A,
                 in.flag("spare"),
                 in.text("region", ClusterFile.DEFAULT_REGION),
                 in.text("machine", ip.getHostAddress()),
                 address,
-                roles.contains(Role.VOICE) ? in.number("seats", ClusterFile.DEFAULT_SEATS, 1_000_000) : 0,
+                roles.contains(Role.VOICE) ? in.whole("seats", ClusterFile.DEFAULT_SEATS, 1, 1_000_000) : 0,
                 0);
         VoiceTuning tuning = new VoiceTuning(
-                in.numberOrAuto("frames_per_datagram", VoiceTuning.MOST_FRAMES),
-                in.numberOrAuto("send_threads", 64),
+                wholeOrAuto(in, "frames_per_datagram", VoiceTuning.MOST_FRAMES),
+                wholeOrAuto(in, "send_threads", 64),
                 in.text("xdp_interface", ""));
         return new NodeConfig(
                 node,
@@ -83,7 +83,7 @@ final class NodeTable {
     static ObjectNode write(NodeConfig config) {
         Node node = config.node();
         ObjectNode out = JsonNodeFactory.instance.objectNode().put("name", node.name());
-        node.roles().stream().map(NodeTable::word).forEach(out.putArray("roles")::add);
+        node.roles().stream().map(Spelling::of).forEach(out.putArray("roles")::add);
         out.put("address", node.address().toString());
         putUnless(
                 out,
@@ -92,7 +92,7 @@ final class NodeTable {
                 config.advertisedIp().getHostAddress());
         config.hostNames().forEach(name -> out.withArrayProperty("host_names").add(name));
         putUnless(out, "cell", isInCell(node.roles()) ? node.cell() : "", "");
-        putUnless(out, "lane", isInLane(node.roles()) ? word(node.lane()) : "", "");
+        putUnless(out, "lane", isInLane(node.roles()) ? Spelling.of(node.lane()) : "", "");
         putUnless(out, "spare", node.spare(), false);
         putUnless(out, "region", node.region(), ClusterFile.DEFAULT_REGION);
         putUnless(out, "machine", node.machine(), config.advertisedIp().getHostAddress());
@@ -126,7 +126,7 @@ final class NodeTable {
     private static void onlyFor(Table in, List<Role> roles, List<String> keys, Role... users) {
         for (String key : keys) {
             if (in.has(key) && Arrays.stream(users).noneMatch(roles::contains)) {
-                throw in.bad(key + " is only for nodes with one of the roles " + words(users));
+                throw in.bad(key, "is only for nodes with one of the roles " + words(users));
             }
         }
     }
@@ -134,7 +134,7 @@ final class NodeTable {
     private static String name(Table in, String key) {
         String name = in.text(key);
         if (!NAME.matcher(name).matches()) {
-            throw in.bad(key + " must be 1 to 40 ASCII letters, digits, '.', '_' or '-', not \"" + name + "\"");
+            throw in.bad(key, "must be 1 to 40 ASCII letters, digits, '.', '_' or '-', not \"" + name + "\"");
         }
         return name;
     }
@@ -142,7 +142,7 @@ final class NodeTable {
     private static List<String> hostNames(Table in) {
         for (String name : in.texts("host_names")) {
             if (!HOST_NAME.matcher(name).matches()) {
-                throw in.bad("host_names must be DNS names, not \"" + name + "\"");
+                throw in.bad("host_names", "must be DNS names, not \"" + name + "\"");
             }
         }
         return in.texts("host_names");
@@ -153,12 +153,12 @@ final class NodeTable {
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
         int highest = 0x10000 - NodeConfig.PORTS;
         if (port < 1 || port > highest) {
-            throw in.bad("address must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highest + ", not \""
+            throw in.bad("address", "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highest + ", not \""
                     + in.text("address") + "\"");
         }
         InetAddress ip = ip(in, "address", parts.group(1));
         if (ip.isAnyLocalAddress()) {
-            throw in.bad("address is what others send to, so it cannot be " + parts.group(1) + "; bind can");
+            throw in.bad("address", "is what others send to, so it cannot be " + parts.group(1) + "; bind can");
         }
         return Address.of(new InetSocketAddress(ip, port));
     }
@@ -168,22 +168,18 @@ final class NodeTable {
         try {
             return InetAddress.ofLiteral(IP.matcher(text).matches() ? text : "");
         } catch (IllegalArgumentException e) {
-            throw in.bad(key + " needs an IP address, not \"" + text + "\"; DNS names go in host_names");
+            throw in.bad(key, "needs an IP address, not \"" + text + "\"; DNS names go in host_names");
         }
     }
 
-    private static <E extends Enum<E>> E choice(Table in, String key, String text, E[] choices) {
-        return Arrays.stream(choices)
-                .filter(choice -> choice.name().equalsIgnoreCase(text))
-                .findFirst()
-                .orElseThrow(() -> in.bad(key + " has \"" + text + "\", which is not one of " + words(choices)));
-    }
-
-    private static String word(Enum<?> choice) {
-        return choice.name().toLowerCase(Locale.ROOT);
+    private static int wholeOrAuto(Table in, String key, int max) {
+        if (in.get(key).isTextual() && !in.text(key).equals("auto")) {
+            throw in.bad(key, "must be \"auto\" or a whole number from 1 to " + max + ", not " + in.get(key));
+        }
+        return in.get(key).isTextual() ? VoiceTuning.AUTO : in.whole(key, VoiceTuning.AUTO, 1, max);
     }
 
     private static List<String> words(Enum<?>[] choices) {
-        return Arrays.stream(choices).map(NodeTable::word).toList();
+        return Arrays.stream(choices).map(Spelling::of).toList();
     }
 }

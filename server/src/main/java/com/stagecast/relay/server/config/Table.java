@@ -1,100 +1,197 @@
 package com.stagecast.relay.server.config;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.fasterxml.jackson.core.JacksonException;
+import java.nio.charset.CharacterCodingException;
+import java.util.Locale;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.function.Function;
 
-/** One table of the cluster file. Each problem is an {@link IllegalArgumentException} that says where it is. */
-record Table(JsonNode values, String where) {
-    static Table parse(String toml) {
+/** One TOML table being read. It remembers which keys were asked for, so that any other can be named as unknown. */
+public final class Table {
+    /** Keeps any time far from overflowing a count of nanoseconds. */
+    public static final double MAX = 1e8;
+
+    private final JsonNode node;
+    private final String path;
+    private final Set<String> asked = new TreeSet<>();
+
+    private Table(JsonNode node, String path) {
+        this.node = node;
+        this.path = path;
+    }
+
+    public static String load(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new BadFileException(file + " is a folder, not a file");
+        }
         try {
-            return new Table(new TomlMapper().readTree(toml.replaceFirst("^\uFEFF", "")), "");
+            return Files.readString(file);
+        } catch (CharacterCodingException e) {
+            throw new BadFileException(file + " is not UTF-8 text, as TOML must be");
+        }
+    }
+
+    /** Hands the top table to the reader. Each problem is a {@link BadFileException}. */
+    public static <T> T parse(String toml, Function<Table, T> reader) {
+        try {
+            return read(new TomlMapper().readTree(toml.replaceFirst("^\uFEFF", "")), "", reader);
         } catch (JacksonException e) {
-            String line =
-                    e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
-            throw new IllegalArgumentException(line + "this is not TOML (" + e.getOriginalMessage() + ")", e);
+            String where = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+            throw new BadFileException("not TOML" + where + ": " + e.getOriginalMessage());
         }
     }
 
-    /** Comes first, so that a misspelt key is named as such rather than as a missing one. */
-    Table allow(List<String> keys) {
-        Set<String> known = Set.copyOf(keys);
-        values.fieldNames().forEachRemaining(key -> {
-            if (!known.contains(key)) {
-                throw bad("unknown key '" + key + "'; the keys here are " + String.join(", ", keys));
+    private static <T> T read(JsonNode node, String path, Function<Table, T> reader) {
+        if (!node.isObject() && !node.isMissingNode()) {
+            throw new BadFileException(path + " must be a table, not " + node);
+        }
+        Table table = new Table(node, path.isEmpty() ? "" : path + ".");
+        T value = reader.apply(table);
+        table.refuseUnknownKeys();
+        return value;
+    }
+
+    /** Names all of its keys beforehand, so that a misspelt one is reported as such rather than as a missing one. */
+    public void allow(List<String> keys) {
+        asked.addAll(keys);
+        refuseUnknownKeys();
+    }
+
+    public List<String> keys() {
+        return node.propertyStream().map(property -> property.getKey()).toList();
+    }
+
+    public boolean has(String key) {
+        return !get(key).isMissingNode();
+    }
+
+    public boolean isList(String key) {
+        return get(key).isArray();
+    }
+
+    public void require(String... keys) {
+        for (String key : keys) {
+            if (!has(key)) {
+                throw bad(key, "is missing; this table has " + (keys().isEmpty() ? "no keys" : keys()));
             }
-        });
-        return this;
-    }
-
-    IllegalArgumentException bad(String problem) {
-        return new IllegalArgumentException(where.isEmpty() ? problem : where + ": " + problem);
-    }
-
-    boolean has(String key) {
-        return values.has(key);
-    }
-
-    List<Table> tables(String key) {
-        List<Table> tables = new ArrayList<>();
-        for (JsonNode each : listOf(key, JsonNode::isObject, "a list of tables, each headed [[" + key + "]]")) {
-            String name =
-                    each.path("name").isTextual() ? each.path("name").toString() : "number " + (tables.size() + 1);
-            tables.add(new Table(each, key + " " + name));
         }
-        return tables;
     }
 
-    String text(String key) {
-        if (!has(key)) {
-            throw bad(key + " is missing");
+    public BadFileException bad(String key, String problem) {
+        return new BadFileException(path + key + " " + problem);
+    }
+
+    public <T> T table(String key, Function<Table, T> reader) {
+        return read(get(key), path + key, reader);
+    }
+
+    public <T> List<T> tables(String key, Function<Table, T> reader) {
+        List<T> values = new ArrayList<>();
+        for (JsonNode element : list(key)) {
+            JsonNode name = element.path("name");
+            values.add(read(element, path + key + "[" + (name.isTextual() ? name : values.size() + 1) + "]", reader));
         }
+        return List.copyOf(values);
+    }
+
+    public List<JsonNode> list(String key) {
+        return expect(key, get(key).isArray(), "a list").valueStream().toList();
+    }
+
+    public List<String> texts(String key) {
+        expect(key, list(key).stream().allMatch(JsonNode::isTextual), "a list of strings");
+        return list(key).stream().map(JsonNode::asText).toList();
+    }
+
+    public String text(String key) {
+        require(key);
         return text(key, "");
     }
 
-    String text(String key, String fallback) {
-        return get(key, JsonNode::isTextual, "a string in quotes").asText(fallback);
+    public String text(String key, String fallback) {
+        return expect(key, get(key).isTextual(), "a string in quotes").asText(fallback);
     }
 
-    List<String> texts(String key) {
-        return listOf(key, JsonNode::isTextual, "a list of strings")
-                .valueStream()
-                .map(JsonNode::asText)
-                .toList();
+    public boolean flag(String key) {
+        return expect(key, get(key).isBoolean(), "true or false").asBoolean();
     }
 
-    boolean flag(String key) {
-        return get(key, JsonNode::isBoolean, "true or false").asBoolean();
+    public long wholeLong(String key, long fallback) {
+        return expect(key, get(key).isIntegralNumber() && get(key).canConvertToLong(), "a whole number")
+                .asLong(fallback);
     }
 
-    int number(String key, int fallback, int max) {
-        return get(key, value -> isWhole(value, max), "a whole number from 1 to " + max)
-                .asInt(fallback);
+    public int whole(String key, int fallback, int min, int max) {
+        long value = wholeLong(key, fallback);
+        return has(key) ? (int) within(key, get(key), min, max) : (int) value;
     }
 
-    int numberOrAuto(String key, int max) {
-        String expected = "\"auto\" or a whole number from 1 to " + max;
-        return get(key, value -> isWhole(value, max) || value.asText().equals("auto"), expected)
-                .asInt(VoiceTuning.AUTO);
+    public double number(String key, double fallback, double max) {
+        return has(key) ? within(key, get(key), 0, max) : fallback;
     }
 
-    private static boolean isWhole(JsonNode value, int max) {
-        return value.isInt() && value.asInt() >= 1 && value.asInt() <= max;
+    public double share(String key) {
+        return get(key).isBoolean() ? get(key).asInt() : number(key, 0, 1);
     }
 
-    private JsonNode listOf(String key, Predicate<JsonNode> fits, String expected) {
-        return get(key, value -> value.isArray() && value.valueStream().allMatch(fits), expected);
+    public long secondsAsNs(String key) {
+        return Math.round(number(key, 0, MAX) * 1e9);
     }
 
-    private JsonNode get(String key, Predicate<JsonNode> fits, String expected) {
-        JsonNode value = values.path(key);
-        if (!value.isMissingNode() && !fits.test(value)) {
-            throw bad(key + " must be " + expected + (value.isContainerNode() ? "" : ", not " + value));
+    public <E extends Enum<E>> E choice(String key, E fallback) {
+        return choice(key, text(key, Spelling.of(fallback)), fallback.getDeclaringClass());
+    }
+
+    public <E extends Enum<E>> E choice(String key, String written, Class<E> type) {
+        List<String> words =
+                Arrays.stream(type.getEnumConstants()).map(Spelling::of).toList();
+        int index = words.indexOf(written.toLowerCase(Locale.ROOT));
+        if (index < 0) {
+            throw bad(key, "must be one of " + String.join(", ", words) + ", not \"" + written + "\"");
         }
-        return value;
+        return type.getEnumConstants()[index];
+    }
+
+    public double within(String key, JsonNode value, double min, double max) {
+        if (!value.isNumber() || !(value.asDouble() >= min && value.asDouble() <= max)) {
+            throw bad(key, "must be a number from " + plain(min) + " to " + plain(max) + ", not " + value);
+        }
+        return value.asDouble();
+    }
+
+    /** For a value that may have one of several forms. */
+    public JsonNode get(String key) {
+        asked.add(key);
+        return node.has(key) ? node.get(key) : MissingNode.getInstance();
+    }
+
+    private void refuseUnknownKeys() {
+        for (String key : keys()) {
+            if (!asked.contains(key)) {
+                throw new BadFileException(
+                        "unknown key " + path + key + "; the keys here are " + String.join(", ", asked));
+            }
+        }
+    }
+
+    private JsonNode expect(String key, boolean isRightType, String type) {
+        if (has(key) && !isRightType) {
+            throw bad(key, "must be " + type + ", not " + get(key));
+        }
+        return get(key);
+    }
+
+    private static String plain(double number) {
+        return number == Math.rint(number) ? Long.toString((long) number) : Double.toString(number);
     }
 }

@@ -55,12 +55,12 @@ class ClusterFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            seats = 500        | seat = 500          | node "one": unknown key 'seat'
-            [[node]]           | [[nodes]]           | unknown key 'nodes'
+            seats = 500        | seat = 500          | unknown key node["one"].seat
+            [[node]]           | [[nodes]]           | unknown key nodes
             seats = 500        | seats = "500"       | seats must be a whole number
             seats = 500        | seats = 1.5         | seats must be a whole number
             seats = 500        | seats = 5 000       | line 9
-            "voice",           | "vocie",            | "vocie", which is not one of
+            "voice",           | "vocie",            | node["one"].roles must be one of voice, bridge, broker, registry, directory, not "vocie"
             203.0.113.7:7400   | 203.0.113.7         | address must be IP:PORT
             203.0.113.7:7400   | 203.0.113.7:65535   | address must be IP:PORT
             203.0.113.7:7400   | relay.example:7400  | DNS names go in host_names

@@ -1,8 +1,8 @@
-package com.stagecast.relay.drill.fault;
+package com.stagecast.relay.server.config;
 
 import java.util.Locale;
 
-/** Spells enum constants as scenarios and counters do. */
+/** Spells enum constants as files and counters do. */
 public final class Spelling {
     private Spelling() {}
 
