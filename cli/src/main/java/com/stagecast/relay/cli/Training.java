@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** What a start cache learns from: every role starting, the command line at work, and listeners joining. */
 public final class Training implements StartCache.Training {
-    private static final int LISTENERS = Integer.getInteger("n", 300);
+    private static final int LISTENERS = 20;
 
     @Override
     public void run() throws IOException {

@@ -43,7 +43,8 @@ public final class Edge implements Signalling.Openers {
     private final Ingest ingest;
     private final @Nullable RtpPort rtp;
 
-    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, DtlsIdentity identity, Ports ports) throws IOException {
+    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, DtlsIdentity identity, Ports ports)
+            throws IOException {
         this.context = context;
         this.voice = voice;
         this.config = config;

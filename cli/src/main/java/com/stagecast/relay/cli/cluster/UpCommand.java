@@ -1,6 +1,5 @@
 package com.stagecast.relay.cli.cluster;
 
-import com.stagecast.relay.server.local.LocalNode;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
@@ -11,6 +10,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.server.local.LocalNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -104,7 +104,7 @@ public final class UpCommand implements Callable<Integer> {
         try {
             for (String name : missing) {
                 // In a session of its own, so that it outlives the terminal.
-nodes.start(name, Jvm.LIGHT.running(LocalNode.class).under(List.of("setsid")));
+                nodes.start(name, Jvm.LIGHT.running(LocalNode.class).under(List.of("setsid")));
             }
             nodes.awaitReady(READY_WITHIN);
         } catch (IOException e) {

@@ -1,10 +1,9 @@
 package com.stagecast.relay.cli.drill;
 
-import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.drill.hosts.Plan;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.server.config.Table;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

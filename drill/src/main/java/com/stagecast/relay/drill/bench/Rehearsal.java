@@ -24,7 +24,6 @@ import java.util.function.BooleanSupplier;
 /** A whole cluster inside this process, on loopback and with throw-away keys, and a short show on it. */
 public final class Rehearsal implements AutoCloseable {
     private static final int NODES = 5;
-    private static final int WAVE = 100;
     private static final long PATIENCE_NS = 120 * Timing.SECOND;
 
     /** A real node may be at work on the same cores. */
@@ -69,12 +68,8 @@ public final class Rehearsal implements AutoCloseable {
             AtomicLong arrived = new AtomicLong();
             AtomicLong heard = new AtomicLong();
             await("its listeners", () -> {
-                long done = heard.addAndGet(visitors.take().waitsUs().getTotalCount());
-                // One more in any case, since a visitor may have given up on a busy machine.
-                do {
-                    visitors.arrive(mint(minter, "fan-" + arrived.incrementAndGet(), room, Claims.Access.LISTENER));
-                } while (arrived.get() < Math.min(listeners, done + WAVE));
-                return done >= listeners;
+                visitors.arrive(mint(minter, "fan-" + arrived.incrementAndGet(), room, Claims.Access.LISTENER));
+                return heard.addAndGet(visitors.take().waitsUs().getTotalCount()) >= listeners;
             });
         }
     }

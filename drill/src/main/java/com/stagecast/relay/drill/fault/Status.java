@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.fault;
 
-import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.Spelling;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

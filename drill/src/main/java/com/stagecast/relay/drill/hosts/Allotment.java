@@ -1,10 +1,10 @@
 package com.stagecast.relay.drill.hosts;
 
-import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.Spelling;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
-import com.stagecast.relay.server.config.Table;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.stagecast.relay.server.config.Table;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;

@@ -1,12 +1,12 @@
 package com.stagecast.relay.drill.report;
 
-import com.stagecast.relay.server.config.Spelling;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.server.config.Spelling;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
-import com.stagecast.relay.server.config.Table;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.server.config.Table;
 import java.util.ArrayList;
 import java.util.List;
 

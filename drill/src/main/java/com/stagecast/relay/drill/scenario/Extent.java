@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.scenario;
 
-import com.stagecast.relay.server.config.Table;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.server.config.Table;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -17,7 +17,9 @@ public record Habits(Draw clockOffsetMs, Draw addressChangeEveryS, Episode stopR
                 in.require("share", "restart_after_ms");
             }
             return new Impatience(
-                    in.share("share"), Draw.read(in, "restart_after_ms", Draw.ZERO, 10, Table.MAX), in.share("abandon"));
+                    in.share("share"),
+                    Draw.read(in, "restart_after_ms", Draw.ZERO, 10, Table.MAX),
+                    in.share("abandon"));
         }
     }
 

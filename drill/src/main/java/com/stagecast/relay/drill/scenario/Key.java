@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.server.config.Table;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;

@@ -1,13 +1,8 @@
 package com.stagecast.relay.drill.scenario;
 
-import com.stagecast.relay.server.config.BadFileException;
-import com.stagecast.relay.server.config.Table;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.server.config.Table;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
-import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.server.config.Table;
 
 /** How a speaker talks: a frame every 20 ms for {@code spurtS}, then {@code pauseS} of silence, and so on. */
 public record Talk(Draw frameBytes, Silence silence, Draw spurtS, Draw pauseS) {

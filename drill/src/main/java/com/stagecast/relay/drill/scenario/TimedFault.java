@@ -1,12 +1,12 @@
 package com.stagecast.relay.drill.scenario;
 
-import com.stagecast.relay.server.config.Spelling;
-import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Fault.Pick;
 import com.stagecast.relay.drill.fault.Fault.Target;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.config.Spelling;
+import com.stagecast.relay.server.config.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -48,7 +48,9 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
             faults.add(new TimedFault(
                     atNs,
                     fault(in, groups, random),
-                    in.has("handoff_after_ms") ? Draw.read(in, "handoff_after_ms").millisAsNs(random) : -1,
+                    in.has("handoff_after_ms")
+                            ? Draw.read(in, "handoff_after_ms").millisAsNs(random)
+                            : -1,
                     in.flag("just_after_ack"),
                     in.secondsAsNs("rejoin_s")));
             atNs += everyS.secondsAsNs(random);
@@ -87,7 +89,8 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
             case SLOW_DISK -> required(in, "sync_ms", 0, Table.MAX).millisAsNs(random);
             case DELAY -> required(in, "by_ms", 0, Table.MAX).millisAsNs(random);
             case CLOCK_STEP -> required(in, "by_ms", -1e12, 1e12).millisAsNs(random);
-            case CRASH_LOOP -> Draw.read(in, "up_s", Draw.of(2), 0.05, Table.MAX).secondsAsNs(random);
+            case CRASH_LOOP ->
+                Draw.read(in, "up_s", Draw.of(2), 0.05, Table.MAX).secondsAsNs(random);
             default -> 0;
         };
     }

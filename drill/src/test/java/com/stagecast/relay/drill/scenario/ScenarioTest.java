@@ -1,9 +1,9 @@
 package com.stagecast.relay.drill.scenario;
 
-import com.stagecast.relay.server.config.BadFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.server.config.BadFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

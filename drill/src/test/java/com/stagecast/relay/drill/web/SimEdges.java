@@ -1,11 +1,11 @@
 package com.stagecast.relay.drill.web;
 
-import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
@@ -43,7 +43,12 @@ final class SimEdges {
             EdgeConfig config = new EdgeConfig(node.node().address(), Map.of(), _ -> true);
             edges.put(
                     node.node().name(),
-                    new Edge(node.context(), node.machine(VoiceServer.class), config, new DtlsIdentity(), port -> open(node, port)));
+                    new Edge(
+                            node.context(),
+                            node.machine(VoiceServer.class),
+                            config,
+                            new DtlsIdentity(),
+                            port -> open(node, port)));
         }
     }
 

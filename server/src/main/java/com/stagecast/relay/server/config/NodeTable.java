@@ -10,7 +10,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -153,8 +152,10 @@ final class NodeTable {
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
         int highest = 0x10000 - NodeConfig.PORTS;
         if (port < 1 || port > highest) {
-            throw in.bad("address", "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highest + ", not \""
-                    + in.text("address") + "\"");
+            throw in.bad(
+                    "address",
+                    "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highest + ", not \"" + in.text("address")
+                            + "\"");
         }
         InetAddress ip = ip(in, "address", parts.group(1));
         if (ip.isAnyLocalAddress()) {

@@ -1,17 +1,17 @@
 package com.stagecast.relay.server.config;
 
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.core.JacksonException;
-import java.nio.charset.CharacterCodingException;
-import java.util.Locale;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -46,7 +46,8 @@ public final class Table {
         try {
             return read(new TomlMapper().readTree(toml.replaceFirst("^\uFEFF", "")), "", reader);
         } catch (JacksonException e) {
-            String where = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+            String where =
+                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
             throw new BadFileException("not TOML" + where + ": " + e.getOriginalMessage());
         }
     }

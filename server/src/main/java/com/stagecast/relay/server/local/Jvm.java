@@ -1,15 +1,13 @@
 package com.stagecast.relay.server.local;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**

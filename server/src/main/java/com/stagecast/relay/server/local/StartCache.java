@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.local;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,11 +14,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The JDK's ahead-of-time caches, which hold a node's classes already loaded and linked, and its methods' profiles. One
- * fits only the JDK, jars and processor that made it, so each user of a host makes their own, in a training run.
+ * The JDK's class-data archives, which hold a node's classes already parsed and verified. One fits only the JDK, the jars
+ * and the kind of collector that made it, so each user of a host makes their own, in a training run.
  *
  * @param folder {@code CACHES/INSTALLATION/BUILD}, which the launcher names after all that a cache must fit
  */
@@ -53,13 +53,13 @@ public record StartCache(Path folder) {
         }
     }
 
-    /** Empty until that kind of JVM has its cache. */
+    /** Empty until that kind of JVM has its cache. The launcher says why the log is off. */
     List<String> options(Jvm jvm) {
-        return has(jvm) ? List.of("-XX:AOTCache=" + file(jvm, ".aot")) : List.of();
+        return has(jvm) ? List.of("-XX:SharedArchiveFile=" + file(jvm, ".jsa"), "-Xlog:cds=off") : List.of();
     }
 
     boolean has(Jvm jvm) {
-        return Files.isReadable(file(jvm, ".aot"));
+        return Files.isReadable(file(jvm, ".jsa"));
     }
 
     /** Makes the cache for that kind of JVM, or waits for the process that is making it. */
@@ -112,7 +112,7 @@ public record StartCache(Path folder) {
         Path draft = file(jvm, "." + ProcessHandle.current().pid());
         Path log = file(jvm, ".log");
         ProcessBuilder builder = jvm.uncached()
-                .with("-XX:AOTCacheOutput=" + draft)
+                .with("-XX:ArchiveClassesAtExit=" + draft, "-XX:TieredStopAtLevel=1")
                 .running(StartCache.class)
                 .owned()
                 .builder()
@@ -133,7 +133,7 @@ public record StartCache(Path folder) {
         try (FileChannel written = FileChannel.open(draft)) {
             written.force(true);
         }
-        Files.move(draft, file(jvm, ".aot"), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(draft, file(jvm, ".jsa"), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private Path file(Jvm jvm, String suffix) {
@@ -143,7 +143,10 @@ public record StartCache(Path folder) {
     /** Only folders that the launcher may have named, in case the user keeps others beside them. */
     private static void deleteFolders(Path parent, DirectoryStream.Filter<Path> isStale) throws IOException {
         try (DirectoryStream<Path> stale = Files.newDirectoryStream(
-                parent, each -> each.getFileName().toString().matches("[0-9]+") && Files.isDirectory(each, LinkOption.NOFOLLOW_LINKS) && isStale.accept(each))) {
+                parent,
+                each -> each.getFileName().toString().matches("[0-9]+")
+                        && Files.isDirectory(each, LinkOption.NOFOLLOW_LINKS)
+                        && isStale.accept(each))) {
             for (Path each : stale) {
                 new ScratchFolder(each).close();
             }

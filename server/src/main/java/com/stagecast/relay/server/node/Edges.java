@@ -1,9 +1,9 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.host.MachineLoop;
