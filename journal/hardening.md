@@ -52,6 +52,9 @@ A tunnel has no token that the gateway can read, so it counts as a session once 
 I first allowed one for each, and then read that a refusal is sealed too and is repeated up to eight times.
 A limit on the rate of handshakes for each address was not built: it would slow a stadium's rejoin, which is just when speed counts.
 
+On a running node's plain HTTP port, one address opened 10,100 idle connections and another then made 50 requests, each on a new one. None of the 50 was answered before, and all are now.
+The same flood never filled the TLS port on two cores, since a handshake that is not finished is closed after 10 s; giving way under TLS was tried with the limit set to 20.
+
 ## Parsers
 
 | Parsers | Test |

@@ -26,7 +26,42 @@ A directory's node did rise, by about 1 MiB a minute, which is some 1,200 bytes 
 | Ratis's cached log entries, about 400 bytes each | 43,311 | 52,114 | those of the open 4 MiB segment and two closed ones |
 
 No other class of ours gained 300 objects. Ratis keeps every entry of the open segment in the heap, where a small entry takes several times its size on disk. So the heap is a sawtooth: this node fell from 59 to 39 MiB in its 36th minute.
-The presence ring takes more than two hours to fill at this pace, and filling it first would take 131,072 joins in each cell. So **two hours do not show a directory's heap level off**; they show that only these two bounded things grow.
+The presence ring takes more than two hours to fill at this pace, and filling it first would take 131,072 joins in each cell. So the first two-hour run could not show a directory level off:
+its heap went from 39 to 60 MiB between the first and the last half hour. Bounded or not, that is a lot of memory for what it holds, and a leak could hide behind it.
+
+| Buffer | Not taken | Now |
+|---|---|---|
+| Presence | Dropping events by age would be flat in minutes, but the API promises a cell's last 262,144. A ring allocated whole would be flat by being at its largest from the start, and names have no fixed size | Blocks of 256 events, packed as on the wire, each with the list of its rooms. It still grows until it is full, by little more than the bytes of the names and generations |
+| Ratis's cache | Snapshots do not help: one is taken each minute already, and the open file stays cached whatever is purged | Files of 512 KiB where they were 4 MiB. Snapshots follow the same 8 MiB of log |
+
+Smaller files mean more syncs in a stampede, so `bench directory` ran three times with each size, in turn, on 24 cores. Commits a second:
+
+| Files | Into an empty directory | Rejoin | Rejoin, leader killed |
+|---|---|---|---|
+| 4 MiB | 86,000-91,000 | 70,000-79,000 | 71,000-81,000 |
+| 512 KiB | 86,000-93,000 | 74,000-84,000 | 65,000-78,000 |
+
+The ranges overlap, so three runs show no difference. A registry with a log file of 1.4 MB opened whole under the new size, and the reverse worked too.
+
+## The registry's threads
+
+In the first run one member went from 38 threads to 55, level with another that had 56 throughout. The threads' names show a leader's extra ones: Ratis's fixed pool of eight timers, its appenders, and
+the webhooks' HTTP client. A member that is elected steps up once, which is the likely story; that run did not record who led.
+
+The live heap also rose and fell every four minutes, by up to 12 MiB on the registry. That is the period at which the serial collector compacts fully; in between it leaves some dead objects in place and counts them.
+The soak now turns that off. The run in docs/performance.md was made before, and its medians include them.
+
+## Who heard nothing
+
+The first run counted 1.2% of WebSocket and 0.3% of WHEP visits as unheard, and kept nothing about them, so those stay untraced. Each such visit now leaves its story. The second run's first half hour had seven in 5,161, of two kinds:
+
+- Three dialled the node that had just been killed, within 1.2 s of the kill.
+- Four were told to go to another server, by a 307 or by `overloaded` with an address. Three of these came in the second in which the soak forces a full collection on each node, and a server that has
+  just stalled turns newcomers away on purpose. The fourth stall has no known cause; eight processes shared three cores.
+
+Neither is a fault of the relay, and a real client follows the address or tries the next. The soak's visitors still do not, since a retry would hide a new kind of failure.
+
+## What it does not show
 
 The ten regular listeners play about 95% of 50 frames a second. The floor passes every 8 s from a speaker who keeps talking, and each such barrier is about 400 ms of quiet.
 
