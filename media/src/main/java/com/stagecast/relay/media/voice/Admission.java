@@ -87,6 +87,9 @@ final class Admission {
         if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
+        if (!seats.isFull()) {
+            fanOut.bundling.onRush(nowNs);
+        }
         roster.peers().intake().onTurnedAway(!turns.isExhausted(nowNs));
         return turns.next(nowNs);
     }

@@ -12,6 +12,9 @@ final class Bundling {
     static final int MAX_FRAMES = 3;
 
     private static final double RAISE_ABOVE_LOAD = 0.7;
+    /** Below this, a larger bundle has little to save. */
+    private static final double RUSH_LOAD = 0.5;
+
     private static final double FULL_LOAD = 0.9;
     private static final double FULL_LOAD_WITH_RESERVE = 0.97;
 
@@ -74,9 +77,20 @@ final class Bundling {
     /** A wave has waited much too long. */
     void onLate(long nowNs) {
         if (frames >= MAX_FRAMES) {
-            surge.onLate(frames, nowNs);
-            set(Math.max(frames, surge.frames()));
+            raise(nowNs);
         }
+    }
+
+    /** More want to join than there is time for. Whatever a larger bundle saves is theirs. */
+    void onRush(long nowNs) {
+        if (load > RUSH_LOAD && (!forced || frames >= MAX_FRAMES)) {
+            raise(nowNs);
+        }
+    }
+
+    private void raise(long nowNs) {
+        surge.onShortage(Math.max(frames, MAX_FRAMES - 1), nowNs);
+        set(Math.max(frames, surge.frames()));
     }
 
     boolean isAtMost() {

@@ -31,9 +31,9 @@ final class FanOut {
     final Counter thinned;
 
     final Congestion congestion;
+    final Bundling bundling;
 
     private final Env env;
-    private final Bundling bundling;
     private final Queue<Wave> playing = new ArrayDeque<>();
     private final Queue<Wave> standingBy = new ArrayDeque<>();
     private final AudioCipher cipher = new AudioCipher();

@@ -3,8 +3,8 @@ package com.stagecast.relay.media.voice;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
- * Bundles of four to six frames, for a server that falls behind at three, as when it takes a lost neighbour's listeners.
- * They cost latency where the alternative costs frames, and last only while the smaller bundle would not fit.
+ * Bundles of up to six frames, for a server that is short of time, as when it takes a lost neighbour's listeners or a
+ * stampede. They cost latency where the alternative costs frames, and last only while the smaller bundle would not fit.
  */
 final class Surge {
     /** Long enough for the last step to show. */
@@ -26,7 +26,7 @@ final class Surge {
         return frames;
     }
 
-    void onLate(int framesNow, long nowNs) {
+    void onShortage(int framesNow, long nowNs) {
         startCalm(nowNs);
         if (nowNs - raisedNs >= RAISE_AFTER_NS) {
             frames = Math.min(Ceiling.MOST_FRAMES, framesNow + 1);
