@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,25 @@ class NearCapacityTest {
         assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 3);
         assertThat(show.mostMissed()).isZero();
         assertThat(show.moves()).isZero();
+    }
+
+    @Test
+    void aServerThatHasNoTimeForItsJoinsBundlesMoreUntilTheyAreDone() {
+        Show show = new Show(Scale.of(1, 1, LISTENERS_EACH), 1);
+        SimProcess server = show.nodes(Role.VOICE, 0).getFirst().process();
+        server.setLoad(0.6);
+        server.setWorkNs(2 * Timing.MS);
+
+        for (int n = 0; n < LISTENERS_EACH * 3 / 4; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
+        }
+        show.run(1500);
+        assertThat(show.count("frames_per_datagram")).isGreaterThan(3);
+
+        server.setLoad(0.1);
+        show.run(10_000);
+        assertThat(show.count("frames_per_datagram")).isOne();
+        assertThat(show.phones).allMatch(phone -> phone.played > 0 && phone.missed == 0);
     }
 
     private static List<Core> fill(Show show, int servers) {

@@ -201,11 +201,13 @@ public final class Peers {
         env.counters().get("cell_servers_live").set(serving.size());
     }
 
-    /** A full server is still a better standby than none, since a seat may be free by the time that it is needed. */
+    /** A lost server's listeners may overfill the others by half. Even past that, a standby is better than none. */
     private List<Placement.Server> standbys(List<Placement.Server> serving) {
         List<Placement.Server> others = serving.stream()
                 .filter(server -> !server.node().name().equals(self.name()))
-                .map(server -> new Placement.Server(server.node(), Math.max(1, server.freeSeats())))
+                .map(server -> new Placement.Server(
+                        server.node(),
+                        Math.max(1, server.freeSeats() + server.node().seats() / 2)))
                 .toList();
         List<Placement.Server> apart = others.stream()
                 .filter(server -> !server.node().machine().equals(self.machine()))

@@ -134,7 +134,7 @@ final class RemoteSeat extends Seat {
             seats().close(this, null);
         } else if (state() == State.STANDING_BY) {
             place(nowNs);
-        } else if (!hasGoodStandby()) {
+        } else if (!hasGoodStandby() && server.standbys.mayReplace(nowNs)) {
             Reply.Standby advice = chooseStandby("");
             if (advice != null) {
                 server.send(session, advice);
@@ -169,7 +169,7 @@ final class RemoteSeat extends Seat {
             if (standby == null || !standby.node().equals(ping.standby())) {
                 setStandby(server.standbys.linkTo(ping.standby()));
             }
-            advice = hasGoodStandby() ? null : chooseStandby(ping.avoid());
+            advice = hasGoodStandby() || !server.standbys.mayReplace(nowNs) ? null : chooseStandby(ping.avoid());
         }
         Mark newest = server.fanOut.isBusy(nowNs) ? Mark.NONE : audience.broadcast.newest();
         server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, newest, advice));
@@ -257,7 +257,7 @@ final class RemoteSeat extends Seat {
     }
 
     private Reply.@Nullable Standby chooseStandby(String avoid) {
-        Reply.Standby advice = server.standbys.choose(audience.room, avoid, server.env.nowNs());
+        Reply.Standby advice = server.standbys.choose(audience.room, avoid);
         if (advice != null) {
             setStandby(server.standbys.linkTo(advice.name()));
         }

@@ -42,15 +42,8 @@ final class Standbys {
         this.roster = roster;
     }
 
-    /** A standby for a listener of the room, if possible not the one to avoid. Null if there is none for now. */
-    Reply.@Nullable Standby choose(long room, String avoid, long nowNs) {
-        if (bundling.isTight()) {
-            var pace = new Allowance.Rate(ALL_AFRESH_NS / Math.max(FEWEST_LISTENERS, listeners.value()), AT_ONCE_NS);
-            if (pace.isSpent(namedUntilNs, nowNs)) {
-                return null;
-            }
-            namedUntilNs = pace.spend(namedUntilNs, nowNs);
-        }
+    /** A standby for a listener of the room, if possible not the one to avoid. Null if there is none. */
+    Reply.@Nullable Standby choose(long room, String avoid) {
         Node node = roster.peers().standby(room);
         for (int draw = 1; draw < DRAWS && node != null && node.name().equals(avoid); draw++) {
             node = roster.peers().standby(room);
@@ -60,6 +53,19 @@ final class Standbys {
         return node == null || link == null || !isFit(link)
                 ? null
                 : new Reply.Standby(node.name(), node.addressOf(Role.VOICE));
+    }
+
+    /** Whether one more listener that has lost its standby may be given another now. A newcomer never waits. */
+    boolean mayReplace(long nowNs) {
+        if (!bundling.isTight()) {
+            return true;
+        }
+        var pace = new Allowance.Rate(ALL_AFRESH_NS / Math.max(FEWEST_LISTENERS, listeners.value()), AT_ONCE_NS);
+        if (pace.isSpent(namedUntilNs, nowNs)) {
+            return false;
+        }
+        namedUntilNs = pace.spend(namedUntilNs, nowNs);
+        return true;
     }
 
     /** A server that has just started reaches its peers before they report to it, and may be about to crash again. */

@@ -15,13 +15,18 @@ final class Turns {
     private static final long LATEST_IN_RUSH_NS = 1500 * Timing.MS;
     private static final long LATEST_NS = Route.LONGEST_WAIT_MS * Timing.MS;
 
-    /** More turns than a stampede takes, even when half of the cell's servers are left to serve it. */
-    private static final long STAMPEDE_NS = 30_000 * RUSH_TURN_NS;
+    /**
+     * A stampede's line asks again about once a second, and shrinks. Turns are dealt faster than that takes, even when half
+     * of the cell's servers are left to serve it, so only a line that keeps growing uses them up.
+     */
+    private static final long DEAL_NS = Timing.SECOND / 7500;
+
+    private static final long STAMPEDE_NS = 20_000 * DEAL_NS;
 
     /** In a rejoin a server is full for a while, of seats that are about to be replaced or to lapse. */
     private static final long FULL_FOR_NS = 4 * Timing.SECOND;
 
-    private final Allowance pace = new Allowance(RUSH_TURN_NS, STAMPEDE_NS);
+    private final Allowance pace = new Allowance(DEAL_NS, STAMPEDE_NS);
     private long lastTurnNs;
     private long roomNs;
 
