@@ -187,6 +187,7 @@ final class Admission {
         }
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
+        turns.onSeatTaken(env.nowNs());
         commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
         return null;
     }

@@ -74,7 +74,7 @@ final class Bundling {
         return frames >= MAX_FRAMES && load > RAISE_ABOVE_LOAD;
     }
 
-    /** A wave has waited much too long. */
+    /** A wave has waited much too long, or the server has had no rest. */
     void onLate(long nowNs) {
         if (frames >= MAX_FRAMES) {
             raise(nowNs);
@@ -103,6 +103,11 @@ final class Bundling {
         return (full && atLimit) || surge.frames() > MAX_FRAMES + 1;
     }
 
+    /** Whether it has been full for longer than a lost neighbour's listeners take to arrive, and one frame more was not enough. */
+    boolean isSwamped() {
+        return full && frames > MAX_FRAMES + 1;
+    }
+
     /** The network has been sent too much. */
     void onOverrun(long nowNs) {
         if (ceiling.onOverrun(listeners.value(), frames, nowNs)) {
@@ -119,6 +124,9 @@ final class Bundling {
         load = env.load();
         spareNs = load > (hasReserve() ? FULL_LOAD_WITH_RESERVE : FULL_LOAD) ? spareNs : nowNs;
         full = nowNs - spareNs >= FULL_AFTER_NS;
+        if (full) {
+            onLate(nowNs);
+        }
         surge.ease(load, nowNs);
         if (forced) {
             set(Math.max(framesForCpu, surge.frames()));

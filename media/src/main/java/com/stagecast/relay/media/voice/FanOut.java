@@ -90,6 +90,9 @@ final class FanOut {
         }
         if (waitNs > LATE_WAIT_NS) {
             bundling.onLate(nowNs);
+            if (bundling.isSwamped()) {
+                congestion.rationCovers(nowNs);
+            }
         }
     }
 

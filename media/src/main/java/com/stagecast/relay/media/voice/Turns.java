@@ -26,12 +26,20 @@ final class Turns {
     /** In a rejoin a server is full for a while, of seats that are about to be replaced or to lapse. */
     private static final long FULL_FOR_NS = 4 * Timing.SECOND;
 
+    /** A line that moves by one in this time is no lasting one. */
+    private static final long MOVING_NS = 10 * Timing.MS;
+
     private final Allowance pace = new Allowance(DEAL_NS, STAMPEDE_NS);
     private long lastTurnNs;
     private long roomNs;
 
     void onRoom(long nowNs) {
         roomNs = nowNs;
+    }
+
+    /** Seats that are taken again as soon as they come free are never seen empty, but the line moves. */
+    void onSeatTaken(long nowNs) {
+        roomNs = Math.min(nowNs, Math.max(roomNs, nowNs - FULL_FOR_NS) + MOVING_NS);
     }
 
     /** Whether so many have come, for so long, that the next gets no turn but only the longest wait. */
