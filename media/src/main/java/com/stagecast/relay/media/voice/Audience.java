@@ -27,7 +27,9 @@ final class Audience {
     /** When the feed was last seen to be out. */
     long outageNs;
 
-    long dueNs;
+    /** Its place among the server's rooms. */
+    int index;
+
     boolean ended;
 
     interface Watcher {

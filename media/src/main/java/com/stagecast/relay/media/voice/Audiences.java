@@ -9,6 +9,8 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,10 @@ final class Audiences {
     private final Bundling bundling;
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
     private final List<Audience> all = new ArrayList<>();
+
+    /** When each of {@link #all} is due. A pass over thousands of rooms then touches only those that are. */
+    private final LongList duesNs = new LongArrayList();
+
     private final Counter rooms;
     private final Counter frameAgeMs;
     private long dueNs = Long.MAX_VALUE;
@@ -56,7 +62,9 @@ final class Audiences {
         if (audience == null) {
             audience = new Audience(room, new LaneMerge(env.counters()), new Broadcast(fanOut, bundling, env.random()));
             byRoom.put(room, audience);
+            audience.index = all.size();
             all.add(audience);
+            duesNs.add(0);
             rooms.set(all.size());
             feed.want(room);
             wake(audience, 0);
@@ -88,7 +96,7 @@ final class Audiences {
 
     /** Has the room looked at by the given time. */
     void wake(Audience audience, long byNs) {
-        audience.dueNs = Math.min(audience.dueNs, byNs);
+        duesNs.set(audience.index, Math.min(duesNs.getLong(audience.index), byNs));
         dueNs = Math.min(dueNs, byNs);
     }
 
@@ -96,11 +104,8 @@ final class Audiences {
         if (nowNs >= dueNs) {
             dueNs = Long.MAX_VALUE;
             for (int i = all.size() - 1; i >= 0; i--) {
-                Audience audience = all.get(i);
-                if (nowNs >= audience.dueNs) {
-                    tend(audience, i, nowNs);
-                }
-                dueNs = Math.min(dueNs, audience.dueNs);
+                long roomDueNs = duesNs.getLong(i);
+                dueNs = Math.min(dueNs, nowNs >= roomDueNs ? tend(all.get(i), nowNs) : roomDueNs);
             }
             dueNs = Math.max(dueNs, nowNs + PASS_INTERVAL_NS);
         }
@@ -118,14 +123,11 @@ final class Audiences {
         }
     }
 
-    private void tend(Audience audience, int index, long nowNs) {
+    /** Returns when the room is next due. */
+    private long tend(Audience audience, long nowNs) {
         if (audience.users == 0 && nowNs - audience.usedNs >= LINGER_NS) {
-            all.set(index, all.getLast());
-            all.removeLast();
-            byRoom.remove(audience.room);
-            rooms.set(all.size());
-            feed.drop(audience.room);
-            return;
+            remove(audience);
+            return nowNs;
         }
         audience.ended = mesh.catalog().room(audience.room) == null;
         audience.release(nowNs);
@@ -135,6 +137,20 @@ final class Audiences {
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }
-        audience.dueNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
+        long nextNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
+        duesNs.set(audience.index, nextNs);
+        return nextNs;
+    }
+
+    private void remove(Audience audience) {
+        Audience last = all.getLast();
+        all.set(audience.index, last);
+        duesNs.set(audience.index, duesNs.getLong(last.index));
+        last.index = audience.index;
+        all.removeLast();
+        duesNs.removeLong(all.size());
+        byRoom.remove(audience.room);
+        rooms.set(all.size());
+        feed.drop(audience.room);
     }
 }
