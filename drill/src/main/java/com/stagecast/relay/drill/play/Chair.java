@@ -43,11 +43,12 @@ final class Chair {
         });
     }
 
-    void open() {
+    /** The task runs once the room exists and its floor is held. */
+    void open(Runnable then) {
         awaited = random.nextDouble() < room.group().sameNameRace() ? 2 : 1;
         inStudio(Studio::start);
         for (int i = awaited; i > 0; i--) {
-            control.create(room.name(), List.of(), turns.fast(), _ -> onCreated());
+            control.create(room.name(), List.of(), turns.fast(), _ -> onCreated(then));
         }
     }
 
@@ -63,12 +64,15 @@ final class Chair {
         crew.soon(() -> task.accept(studio));
     }
 
-    private void onCreated() {
+    private void onCreated(Runnable then) {
         if (--awaited > 0) {
             return;
         }
         inStudio(Studio::connect);
-        control.grant(room.name(), Talker.nameOf(holder), this::onSettled);
+        control.grant(room.name(), Talker.nameOf(holder), answer -> {
+onSettled(answer);
+then.run();
+});
         if (stage.ends(room)) {
             // Its listeners are judged up to its end, so the frames on their way to them must get there.
             stage.at(room.closesNs() + Script.SLOT_NS, () -> {

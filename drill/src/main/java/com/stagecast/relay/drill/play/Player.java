@@ -24,6 +24,10 @@ public final class Player {
     private static final long MOST_SETTLING_NS = 15 * Timing.SECOND;
 
     private static final long LEAD_NS_PER_ROOM = Timing.MS;
+
+    /** Opening a room takes two writes and two handshakes for each speaker, and the real nodes have only just started. */
+    private static final long REAL_LEAD_NS_PER_ROOM = 3 * Timing.MS;
+
     private static final long PROGRESS_EVERY_NS = 5 * Timing.SECOND;
     private static final long STEP_NS = 50 * Timing.MS;
 
@@ -41,7 +45,7 @@ public final class Player {
     private int crewsDone;
 
     private Player(Scenario scenario, Rig rig, Consumer<String> lines) {
-        long leadNs = rig.isRealTime() ? leadNs(scenario) : openingNs(scenario);
+        long leadNs = rig.isRealTime() ? leadNs(scenario) : openingNs(scenario, false);
         Stage shared = new Stage(scenario, rig, leadNs, rig.share(), false);
         stage = shared;
         progress = line -> lines.accept("%6.1f s  %s".formatted(shared.nowNs() / 1e9, line));
@@ -50,7 +54,7 @@ public final class Player {
         audit = new Audit(stage);
         scouts = new Scouts(stage, crews.getLast());
         probe = new WriteProbe(stage, control);
-        rooms = new Rooms(stage, control, crews);
+        rooms = new Rooms(stage, control, crews, progress);
         crowd = new Crowd(stage, crews, audit, scouts);
         faults = new Faults(stage, rooms, probe, scouts, progress);
     }
@@ -66,13 +70,13 @@ public final class Player {
 
     /** The time on a real rig's clock at which the scenario's own starts: after the sound check and the opening. */
     public static long leadNs(Scenario scenario) {
-        return SoundCheck.lengthNs(scenario) + openingNs(scenario);
+        return SoundCheck.lengthNs(scenario) + openingNs(scenario, true);
     }
 
     /** How long the first rooms are given to open. */
-    static long openingNs(Scenario scenario) {
+    static long openingNs(Scenario scenario, boolean realTime) {
         return ROOM_LEAD_NS
-                + LEAD_NS_PER_ROOM
+                + (realTime ? REAL_LEAD_NS_PER_ROOM : LEAD_NS_PER_ROOM)
                         * scenario.rooms().stream().mapToLong(RoomGroup::count).sum();
     }
 

@@ -9,15 +9,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The rooms that this host directs. It belongs to the director. */
 final class Rooms implements Audience {
+    private static final int MANY = 100;
+
     private final Stage stage;
     private final ControlClient control;
     private final List<Crew> crews;
     private final Map<Integer, Chair> chairsOfLargest = new HashMap<>();
+    private final Consumer<String> progress;
+    private int firstRooms;
+    private int firstRoomsOpen;
 
-    Rooms(Stage stage, ControlClient control, List<Crew> crews) {
+    Rooms(Stage stage, ControlClient control, List<Crew> crews, Consumer<String> progress) {
+        this.progress = progress;
         this.stage = stage;
         this.control = control;
         this.crews = crews;
@@ -30,7 +37,8 @@ final class Rooms implements Audience {
             if (directs(venue)) {
                 Crew crew = venue.rank() == 0 ? crews.getLast() : shared.get(dealt++ % shared.size());
                 for (RoomPlan room : venue.rooms()) {
-                    long leadNs = room.opensNs() == 0 ? Player.openingNs(stage.scenario) : Player.ROOM_LEAD_NS;
+                    firstRooms += room.opensNs() == 0 ? 1 : 0;
+                    long leadNs = room.opensNs() == 0 ? Player.openingNs(stage.scenario, stage.rig.isRealTime()) : Player.ROOM_LEAD_NS;
                     stage.at(room.opensNs() - leadNs, () -> control.inTurn(() -> open(venue, room, crew)));
                 }
             }
@@ -77,6 +85,13 @@ final class Rooms implements Audience {
         if (venue.rank() == 0) {
             chairsOfLargest.put(room.number(), chair);
         }
-        chair.open();
+        chair.open(() -> onOpen(room));
+    }
+
+    /** Shows whether many rooms were ready in time: a listener who comes before its room counts against the relay. */
+    private void onOpen(RoomPlan room) {
+        if (room.opensNs() == 0 && ++firstRoomsOpen == firstRooms && firstRooms >= MANY) {
+            progress.accept(firstRooms + " rooms are open");
+        }
     }
 }

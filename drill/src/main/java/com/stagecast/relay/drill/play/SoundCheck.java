@@ -50,7 +50,7 @@ final class SoundCheck {
                 new Stage(scenario(show.scenario), show.rig, Player.ROOM_LEAD_NS, new Few(show.share, oneIn), true);
         List<Crew> crews =
                 stage.rig.shards().stream().map(shard -> new Crew(stage, shard)).toList();
-        new Rooms(stage, new ControlClient(stage), crews).start();
+        new Rooms(stage, new ControlClient(stage), crews, _ -> {}).start();
         new Crowd(stage, crews, new Audit(stage), new Scouts(stage, crews.getLast())).start();
         crews.forEach(crew -> crew.start((tally, _) -> carryOver(tally, stage, show)));
         show.at(0, () -> carryOver(stage.tally, stage, show));
