@@ -70,9 +70,9 @@ final class Chair {
         }
         inStudio(Studio::connect);
         control.grant(room.name(), Talker.nameOf(holder), answer -> {
-onSettled(answer);
-then.run();
-});
+            onSettled(answer);
+            then.run();
+        });
         if (stage.ends(room)) {
             // Its listeners are judged up to its end, so the frames on their way to them must get there.
             stage.at(room.closesNs() + Script.SLOT_NS, () -> {

@@ -38,7 +38,9 @@ final class Rooms implements Audience {
                 Crew crew = venue.rank() == 0 ? crews.getLast() : shared.get(dealt++ % shared.size());
                 for (RoomPlan room : venue.rooms()) {
                     firstRooms += room.opensNs() == 0 ? 1 : 0;
-                    long leadNs = room.opensNs() == 0 ? Player.openingNs(stage.scenario, stage.rig.isRealTime()) : Player.ROOM_LEAD_NS;
+                    long leadNs = room.opensNs() == 0
+                            ? Player.openingNs(stage.scenario, stage.rig.isRealTime())
+                            : Player.ROOM_LEAD_NS;
                     stage.at(room.opensNs() - leadNs, () -> control.inTurn(() -> open(venue, room, crew)));
                 }
             }

@@ -16,6 +16,9 @@ public final class Intake {
     /** A few more than the server can take are sent on, so that it is never idle. */
     private static final double SURPLUS = 1.25;
 
+    /** Those who hold a turn keep coming for 1.5 s, whatever the share. A quicker fall would overshoot, and idle the server. */
+    private static final double STEEPEST_FALL = 0.8;
+
     private int share = ALL;
     private int taken;
     private int turnedAway;
@@ -31,10 +34,10 @@ public final class Intake {
         flooded |= !withTurn;
     }
 
-    /** Corrects the share by what has happened since the last call, by a factor of two at most. */
+    /** Corrects the share by what has happened since the last call. It doubles if nobody was turned away. */
     int nextShare() {
         if (flooded || share < ALL) {
-            double factor = turnedAway == 0 ? 2 : Math.max(0.5, SURPLUS * taken / (taken + turnedAway));
+            double factor = turnedAway == 0 ? 2 : Math.max(STEEPEST_FALL, SURPLUS * taken / (taken + turnedAway));
             share = Math.clamp(Math.round(share * factor), LEAST, ALL);
         }
         taken = 0;
