@@ -46,6 +46,7 @@ final class JoinBench {
             });
             for (int i = 0; i < Math.min(THREADS, trial.loadCpus().count()); i++) {
                 sections.add(new Visitors(testbed.network().swarm("listeners-" + i, false), testbed.relay()));
+                sections.getLast().seat(testbed.token("seated-" + i, 0, Claims.Access.LISTENER));
             }
             StringBuilder report = new StringBuilder();
             for (int rate : trial.joinRates()) {
@@ -69,19 +70,22 @@ final class JoinBench {
         Histogram waitsUs = new Histogram(2);
         long arrived = 0;
         long untold = 0;
+        long seatedGapNs = 0;
         long lagNs = 0;
         for (Visitors section : sections) {
             Visitors.Heard heard = section.take();
             arrived += heard.arrived();
             untold += heard.untold();
             waitsUs.add(heard.waitsUs());
+            seatedGapNs = Math.max(seatedGapNs, heard.seatedGapNs());
             lagNs = Math.max(lagNs, heard.lagNs());
         }
         return String.format(
                 Locale.ROOT,
                 "offered_per_s=%d arrived_per_s=%.0f joins_per_s=%.0f gave_up_untold=%d"
                         + " first_audio_p50_ms=%.0f first_audio_p99_ms=%.0f server_cores=%.2f"
-                        + " cpu_us_per_join=%.0f server_heap_mib=%.1f datagrams_per_offer=%.1f listener_lag_ms=%d%n",
+                        + " cpu_us_per_join=%.0f server_heap_mib=%.1f datagrams_per_offer=%.1f"
+                        + " seated_gap_ms=%d listener_lag_ms=%d%n",
                 rate,
                 arrived * 1e9 / spent.timeNs(),
                 waitsUs.getTotalCount() * 1e9 / spent.timeNs(),
@@ -92,6 +96,7 @@ final class JoinBench {
                 spent.serverNs() / 1e3 / waitsUs.getTotalCount(),
                 testbed.liveHeapBytes(Testbed.SERVER) / (double) (1 << 20),
                 received * 1e9 / spent.timeNs() / rate,
+                seatedGapNs / Timing.MS,
                 lagNs / Timing.MS);
     }
 

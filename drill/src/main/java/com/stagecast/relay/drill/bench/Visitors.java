@@ -24,18 +24,33 @@ final class Visitors implements AutoCloseable {
     private Histogram waitsUs = new Histogram(2);
     private long arrived;
     private long untold;
+    private long seatedHeardNs;
+    private long seatedGapNs;
 
     /**
      * @param arrived how many the thread really started
      * @param waitsUs how long those who heard had waited
      * @param untold how many gave up without having been told that the server is overloaded
+     * @param seatedGapNs the longest that the listener who stays went without a frame
      * @param lagNs the longest that the thread fell behind
      */
-    record Heard(long arrived, Histogram waitsUs, long untold, long lagNs) {}
+    record Heard(long arrived, Histogram waitsUs, long untold, long seatedGapNs, long lagNs) {}
 
     Visitors(Swarm swarm, Relay relay) {
         this.swarm = swarm;
         this.relay = relay;
+    }
+
+    /** Seats the one listener who stays, to show what the others' joins do to its audio. */
+    void seat(String token) {
+        swarm.post(() -> {
+            SwarmClient client = swarm.open();
+            seatedHeardNs = client.nowNs();
+            client.start(new ListenerMachine(client, relay, token, ListenerOptions.DEFAULT, _ -> {
+                seatedGapNs = Math.max(seatedGapNs, client.nowNs() - seatedHeardNs);
+                seatedHeardNs = client.nowNs();
+            }));
+        });
     }
 
     void arrive(String token) {
@@ -49,9 +64,15 @@ final class Visitors implements AutoCloseable {
     /** What has happened since the last call. */
     Heard take() {
         return swarm.ask(() -> {
-                    Heard heard = new Heard(arrived, waitsUs, untold, swarm.takeWorstLagNs());
+                    Heard heard = new Heard(
+                            arrived,
+                            waitsUs,
+                            untold,
+                            Math.max(seatedGapNs, swarm.nowNs() - seatedHeardNs),
+                            swarm.takeWorstLagNs());
                     arrived = 0;
                     untold = 0;
+                    seatedGapNs = 0;
                     waitsUs = new Histogram(2);
                     return heard;
                 })
