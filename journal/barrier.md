@@ -60,6 +60,10 @@ three and can now lose two. We took that, since P5 comes before a quick hand-off
 It cannot be done with three cells. Audio must survive one dead cell and so must a hand-off, so both sets have two members and
 may share only the liar. To the registry, a liar and a cut-off cell look exactly like an honest cell and a dead one.
 
+A second look found one way out, and we did not take it. With two or three cells the barrier could wait for *every* cell whenever a broker does not confirm the fence itself. But in a cluster that small,
+a machine or a region holds a broker and a cell's bridge together. Losing it would then stop every hand-off, and the broker's replacement, until an operator removed the cell. That is a common failure,
+and the liar needs both a partition and a cell's stolen keys. A broker that restarts could also still be misled. This is reasoning only: nothing was built. Four cells close the hole.
+
 ## One cell
 
 With one voter in a lane, a dead bridge stopped every hand-off. The cells are asked before the broker for one reason: the
