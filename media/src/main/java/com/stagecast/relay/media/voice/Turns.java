@@ -29,6 +29,8 @@ final class Turns {
     /** A line that moves by one in this time is no lasting one. */
     private static final long MOVING_NS = 10 * Timing.MS;
 
+    private static final int MOVES_TO_COUNT = 4;
+
     private final Allowance pace = new Allowance(DEAL_NS, STAMPEDE_NS);
     private long lastTurnNs;
     private long roomNs;
@@ -39,7 +41,7 @@ final class Turns {
 
     /** Seats that are taken again as soon as they come free are never seen empty, but the line moves. */
     void onSeatTaken(long nowNs) {
-        roomNs = Math.min(nowNs, Math.max(roomNs, nowNs - FULL_FOR_NS) + MOVING_NS);
+        roomNs = Math.min(nowNs, Math.max(roomNs, nowNs - FULL_FOR_NS - MOVES_TO_COUNT * MOVING_NS) + MOVING_NS);
     }
 
     /** Whether so many have come, for so long, that the next gets no turn but only the longest wait. */
