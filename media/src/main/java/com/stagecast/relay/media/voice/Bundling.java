@@ -74,7 +74,7 @@ final class Bundling {
         return frames >= MAX_FRAMES && load > RAISE_ABOVE_LOAD;
     }
 
-    /** A wave has waited much too long, or the server has had no rest. */
+    /** A wave has waited much too long. */
     void onLate(long nowNs) {
         if (frames >= MAX_FRAMES) {
             raise(nowNs);
@@ -124,9 +124,6 @@ final class Bundling {
         load = env.load();
         spareNs = load > (hasReserve() ? FULL_LOAD_WITH_RESERVE : FULL_LOAD) ? spareNs : nowNs;
         full = nowNs - spareNs >= FULL_AFTER_NS;
-        if (full) {
-            onLate(nowNs);
-        }
         surge.ease(load, nowNs);
         if (forced) {
             set(Math.max(framesForCpu, surge.frames()));
