@@ -48,6 +48,7 @@ public final class ApiClient implements Operations, AutoCloseable {
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(8);
 
     private final List<URI> members;
+    private final List<Window> windows;
     private final Supplier<String> token;
     private final HttpClient http;
     private volatile int preferred;
@@ -68,6 +69,7 @@ public final class ApiClient implements Operations, AutoCloseable {
             }
         }
         this.members = List.copyOf(members);
+        windows = members.stream().map(_ -> new Window()).toList();
         this.token = token;
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         http = (trustedPem == null ? builder : builder.sslContext(trusting(trustedPem))).build();
@@ -122,21 +124,42 @@ public final class ApiClient implements Operations, AutoCloseable {
             long patienceMs = TRY_NEXT_AFTER.toMillis() << unanswered.getAndIncrement();
             CompletableFuture<Boolean> moveOn =
                     new CompletableFuture<Boolean>().completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
-            moveOn.thenRun(() -> attempt((member + 1) % members.size()));
-            http.sendAsync(encode(members.get(member)), HttpResponse.BodyHandlers.ofByteArray())
-                    .thenApply(this::decode)
-                    .exceptionally(failure -> unavailable(members.get(member) + ": " + describe(failure)))
-                    .thenAccept(result -> {
+            Consumer<Answer<A>> onResult = result -> {
+                unanswered.decrementAndGet();
+                if (result instanceof Answer.Failed<A> failed
+                        && failed.problem().isRetryable()) {
+                    lastFailure = result;
+                    moveOn.completeOnTimeout(true, PAUSE_AFTER_FAILURE.toMillis(), TimeUnit.MILLISECONDS);
+                } else if (answer.complete(result)) {
+                    preferred = member;
+                    moveOn.cancel(false);
+                }
+            };
+            Window window = windows.get(member);
+            Runnable request = () -> send(member).thenAccept(onResult);
+            if (window.enter(request)) {
+                answer.whenComplete((_, _) -> window.withdraw(request));
+                moveOn.thenRun(() -> {
+                    // A call that is still waiting here moves, or a backlog would be worked off by every member.
+                    if (window.withdraw(request)) {
                         unanswered.decrementAndGet();
-                        if (result instanceof Answer.Failed<A> failed
-                                && failed.problem().isRetryable()) {
-                            lastFailure = result;
-                            moveOn.completeOnTimeout(true, PAUSE_AFTER_FAILURE.toMillis(), TimeUnit.MILLISECONDS);
-                        } else if (answer.complete(result)) {
-                            preferred = member;
-                            moveOn.cancel(false);
-                        }
-                    });
+                    }
+                    attempt((member + 1) % members.size());
+                });
+            } else {
+                answer.complete(new Answer.Failed<>(
+                        Problem.OVERLOADED, "this client has " + Window.MAX_WAITING + " calls waiting already"));
+            }
+        }
+
+        /** It may run on any thread, so whatever fails, the token's supplier included, ends in the future. */
+        private CompletableFuture<Answer<A>> send(int member) {
+            long sentNs = System.nanoTime();
+            return CompletableFuture.completedFuture(members.get(member))
+                    .thenCompose(url -> http.sendAsync(encode(url), HttpResponse.BodyHandlers.ofByteArray()))
+                    .whenCompleteAsync((_, failure) -> windows.get(member).leave(outcome(sentNs, failure)))
+                    .thenApply(this::decode)
+                    .exceptionally(failure -> unavailable(members.get(member) + ": " + describe(failure)));
         }
 
         private HttpRequest encode(URI member) {
@@ -166,6 +189,13 @@ public final class ApiClient implements Operations, AutoCloseable {
         private Answer<A> unavailable(String message) {
             return new Answer.Failed<>(Problem.UNAVAILABLE, message);
         }
+    }
+
+    private static Window.Outcome outcome(long sentNs, @Nullable Throwable failure) {
+        if (failure != null) {
+            return Window.Outcome.NO_ANSWER;
+        }
+        return System.nanoTime() - sentNs < TRY_NEXT_AFTER.toNanos() ? Window.Outcome.PROMPT : Window.Outcome.SLOW;
     }
 
     private static String describe(Throwable failure) {
