@@ -38,6 +38,7 @@ export async function until(what: string, condition: () => unknown, withinMs = 1
 export class Cluster {
   private readonly running = new Map<string, ChildProcess>();
   private readonly children = new Set<ChildProcess>();
+  private readonly leaving = new Set<string>();
   /** Nodes that ended without being killed. */
   readonly crashed: string[] = [];
 
@@ -109,7 +110,7 @@ export class Cluster {
       const child = this.spawn(name, ["node", name]);
       this.running.set(name, child);
       child.on("exit", () => {
-        if (!child.killed) this.crashed.push(name);
+        if (!child.killed && !this.leaving.delete(name)) this.crashed.push(name);
       });
     }
     for (const name of names) {
@@ -129,6 +130,13 @@ export class Cluster {
     this.signal(names, "SIGKILL");
     for (const name of names) this.running.delete(name);
     await Promise.all(exits);
+  }
+
+  /** Lets a node end by itself once. The function that it returns gives its exit status, or null while it runs. */
+  letLeave(name: string): () => number | null {
+    const child = this.running.get(name);
+    this.leaving.add(name);
+    return () => child?.exitCode ?? null;
   }
 
   /** Whether a node's metric of this name is 1. */

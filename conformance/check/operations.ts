@@ -73,7 +73,15 @@ const drain =
     await stage.api.must("DELETE", path);
   };
 
-const drainAndRestart = drain((_, [node]) => `/v1/nodes/${node}`, kill);
+/** A drained node exits by itself. Started again, it waits to be undrained. */
+const drainAndRestart: Action = async (stage, nodes) => {
+  const statuses = nodes.map((node) => stage.cluster.letLeave(node));
+  const restart: Action = async ({ cluster, show }) => {
+    for (const status of statuses) show.expect("a drained node's exit status", status(), 0);
+    await cluster.start(nodes);
+  };
+  await drain(() => `/v1/nodes/${nodes[0]}`, restart)(stage, nodes);
+};
 const drainCell = drain(() => "/v1/cells/cell-1");
 
 /** The revoked node gets its new identity last, so that it goes on with the old one meanwhile. */

@@ -83,7 +83,11 @@ public final class ClusterCommand {
         api.run(new Write.RemoveCell(cell));
     }
 
-    @Command(description = "Move the listeners of a cell or a server, or a broker's slots, elsewhere.")
+    @Command(
+            description = {
+                "Move the listeners of a cell or a server, or a broker's slots, elsewhere.",
+                "A --node with no other role exits at the deadline."
+            })
     void drain(
             @Mixin Api api,
             @ArgGroup(multiplicity = "1") Drained drained,

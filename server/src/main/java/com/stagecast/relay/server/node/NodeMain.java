@@ -3,11 +3,16 @@ package com.stagecast.relay.server.node;
 import com.stagecast.relay.server.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node as a whole process. */
 public final class NodeMain {
     /** A system property: the id of a process that this one must not outlive. */
     public static final String OWNER = "stagecast.owner";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
     private NodeMain() {}
 
@@ -15,19 +20,22 @@ public final class NodeMain {
     public static void main(String[] args) {
         try {
             run(new ClusterDir(Path.of(args[0])), args[1]);
+            System.exit(0);
         } catch (IOException | IllegalArgumentException e) {
             System.err.println(e);
             System.exit(1);
         }
     }
 
-    /** Runs until the process is told to stop, or throws because the node cannot go on. */
+    /** Runs until the process is told to stop or the node is drained, or throws because the node cannot go on. */
     public static void run(ClusterDir dir, String name) throws IOException {
         exitWithOwner();
         RunningNode node = RunningNode.start(dir, name, Hooks.NONE);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-        Throwable cause = node.failure().join();
-        throw new IOException(name + " cannot go on: " + cause, cause);
+        if (CompletableFuture.anyOf(node.failure(), node.drained()).join() instanceof Throwable cause) {
+            throw new IOException(name + " cannot go on: " + cause, cause);
+        }
+        LOG.info("{} is drained, and exits. It takes work again after a start and 'stagecast cluster undrain'", name);
     }
 
     /** Ends this process within seconds of the {@link #OWNER}'s end, if it has one. */

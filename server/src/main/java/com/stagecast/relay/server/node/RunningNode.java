@@ -4,6 +4,7 @@ import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
@@ -37,6 +38,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -45,9 +49,11 @@ import org.slf4j.LoggerFactory;
 /** One node at work: a thread for each of its roles, and the services around them. */
 public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+    private static final long LOOK_EVERY_MS = 100;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Health health = new Health();
     private final ClusterDir dir;
     private final ClusterFile cluster;
@@ -95,6 +101,11 @@ public final class RunningNode implements AutoCloseable {
         return failure;
     }
 
+    /** Completes when a drain of this node has reached its deadline, and nothing needs the node any more. */
+    public CompletableFuture<Void> drained() {
+        return drained;
+    }
+
     @Override
     public synchronized void close() {
         while (!parts.isEmpty()) {
@@ -115,13 +126,15 @@ public final class RunningNode implements AutoCloseable {
                 loop.putFirst();
             }
             switch (role) {
-                case BROKER -> run(role, loop, Broker::new);
+                case BROKER ->
+                    watchDrain(loop, run(role, loop, Broker::new).machine().catalog());
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
                     warmUp(loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
+                    watchDrain(loop, voice.machine().mesh().catalog());
                     serveEdges(loop, voice);
                     startCanary(loop, voice);
                 }
@@ -131,6 +144,21 @@ public final class RunningNode implements AutoCloseable {
             health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
         }
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    private void watchDrain(MachineLoop loop, Catalog catalog) {
+        if (!Departure.isPossibleFor(config.node())) {
+            return;
+        }
+        Departure departure = new Departure(config.name(), loop.wallMs());
+        Runnable look = () -> {
+            if (departure.isDue(catalog, loop.wallMs())) {
+                drained.complete(null);
+            }
+        };
+        ScheduledExecutorService timer = keep(Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("departure").daemon().factory()));
+        var _ = timer.scheduleWithFixedDelay(() -> loop.post(look), 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     private void warmUp(Counter realJoins) {

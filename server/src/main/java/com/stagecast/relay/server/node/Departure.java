@@ -1,0 +1,48 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+
+/**
+ * Says when a drained node's process should end. A process that was started into a drain stays, idle, so that it can be
+ * restarted first and undrained afterwards.
+ */
+final class Departure {
+    private static final long UNKNOWN = -1;
+
+    /** A voice server takes this long after its deadline to tell every listener who is left. */
+    private static final long GOODBYES_MS = 600;
+
+    private final String name;
+    private final long startedMs;
+    private long inheritedDeadlineMs = UNKNOWN;
+
+    Departure(String name, long startedMs) {
+        this.startedMs = startedMs;
+        this.name = name;
+    }
+
+    /** A drain moves only listeners and slots, so a node with any other role is still needed after it. */
+    static boolean isPossibleFor(Node node) {
+        return List.of(Role.VOICE, Role.BROKER).containsAll(node.roles());
+    }
+
+    /** To be asked often, from the node's start on, and on the catalog's thread. */
+    boolean isDue(Catalog catalog, long wallMs) {
+        Node self = catalog.node(name);
+        if (catalog.version() == 0 || self == null) {
+            return false;
+        }
+        if (inheritedDeadlineMs == UNKNOWN) {
+            inheritedDeadlineMs = self.drainByMs();
+        }
+        // The first catalog may be a stale one, after which a drain from long ago would look new.
+        return self.drainByMs() > startedMs
+                && self.drainByMs() != inheritedDeadlineMs
+                && wallMs >= self.drainByMs() + GOODBYES_MS
+                // With no other broker to take its slot, leaving would cost a lane.
+                && catalog.slots().stream().noneMatch(slot -> slot.broker().equals(name));
+    }
+}
