@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
             FanOutCommand.class,
             IdleBench.class,
             JoinsCommand.class,
+            StartCommand.class,
             SdkCommand.class,
             DirectoryBench.class,
             ApiBench.class

@@ -2,11 +2,11 @@ package com.stagecast.relay.cli.bench;
 
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.Trial;
-import com.stagecast.relay.drill.isolation.Cpus;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -22,22 +22,14 @@ final class JoinsCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
     private int seconds = 10;
 
-    @Option(
-            names = "--server-cpus",
-            paramLabel = "LIST",
-            description = "The voice server's cores (default: the first).")
-    private String serverCpus = "";
+    @Mixin
+    private final ServerCpusOption cpus = new ServerCpusOption();
 
     @Override
     public Integer call() throws IOException {
         if (seconds < 1 || rates.stream().anyMatch(rate -> rate < 1 || rate > MAX_RATE)) {
             throw new IllegalArgumentException("--seconds must be at least 1, and --rates 1 to " + MAX_RATE);
         }
-        Cpus allowed = Cpus.allowed();
-        Cpus server = serverCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(serverCpus);
-        if (allowed.without(server).count() == 0) {
-            throw new IllegalArgumentException("the server and the load each need a core");
-        }
-        return Bench.run(Trial.ofJoins(rates, seconds, server, allowed.without(server)));
+        return Bench.run(Trial.ofJoins(rates, seconds, cpus.server(), cpus.load()));
     }
 }

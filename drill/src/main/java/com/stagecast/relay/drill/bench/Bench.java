@@ -13,6 +13,15 @@ public final class Bench {
 
     /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
     public static int run(Trial trial) throws IOException {
+        return run(trial, false);
+    }
+
+    /** The same, but it measures how soon a new server serves. */
+    public static int runStarts(Trial trial) throws IOException {
+        return run(trial, true);
+    }
+
+    private static int run(Trial trial, boolean starts) throws IOException {
         Jvm jvm = Jvm.LOADED
                 .with("-Xmx3g", "-XX:SoftMaxHeapSize=2g")
                 .running(Bench.class)
@@ -21,13 +30,13 @@ public final class Bench {
         if (trial.veth()) {
             jvm = jvm.under(Network.enterFresh());
         }
-        return jvm.run(new ObjectMapper().writeValueAsString(trial));
+        return jvm.run(new ObjectMapper().writeValueAsString(trial), Boolean.toString(starts));
     }
 
     public static void main(String[] args) {
         NodeMain.exitWithOwner();
         try {
-            runHere(new ObjectMapper().readValue(args[0], Trial.class));
+            runHere(new ObjectMapper().readValue(args[0], Trial.class), Boolean.parseBoolean(args[1]));
         } catch (IOException | UncheckedIOException e) {
             System.err.println("stagecast bench: " + e.getMessage());
             System.exit(1);
@@ -35,17 +44,21 @@ public final class Bench {
         System.exit(0);
     }
 
-    private static void runHere(Trial trial) throws IOException {
+    private static void runHere(Trial trial, boolean starts) throws IOException {
         try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback()) {
-            System.out.print(trial.peer().isEmpty() ? runOurs(trial, network) : new PeerBench(trial, network).play());
+            System.out.print(
+                    trial.peer().isEmpty() ? runOurs(trial, network, starts) : new PeerBench(trial, network).play());
         }
     }
 
-    private static String runOurs(Trial trial, Network network) throws IOException {
+    private static String runOurs(Trial trial, Network network, boolean starts) throws IOException {
         try (Testbed testbed = new Testbed(trial, network)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(testbed)));
             System.err.println("Starting the cluster...");
             testbed.start();
+            if (starts) {
+                return new StartBench(testbed).play();
+            }
             return trial.joinRates().isEmpty()
                     ? new FanOutBench(trial, testbed).play()
                     : new JoinBench(trial, testbed).play();

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -27,6 +29,13 @@ final class Caster implements Machine {
         this.room = room;
         speaker = new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {});
         dueNs = (env.nowNs() + env.random().nextLong(FRAME_NS)) / Timing.MS * Timing.MS;
+    }
+
+    static void start(Swarm swarm, Relay relay, String token, int room) {
+        swarm.post(() -> {
+            SwarmClient client = swarm.open();
+            client.start(new Caster(client, relay, token, room));
+        });
     }
 
     @Override

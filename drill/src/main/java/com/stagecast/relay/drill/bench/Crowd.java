@@ -59,7 +59,18 @@ final class Crowd implements AutoCloseable {
 
     /** Deals listeners round the rooms up to a total, and returns how many hear audio, once all do or no more are starting to. */
     int join(int listeners, int rooms, long joinsPerSecond) {
-        int first = started;
+        return join(listeners, rooms, joinsPerSecond, started);
+    }
+
+    /** The same for an empty crowd whose listeners all come to one room at once. */
+    int stampede(int listeners) {
+        for (; started < listeners; started++) {
+            start(started, 0);
+        }
+        return join(listeners, 1, 0, 0);
+    }
+
+    private int join(int listeners, int rooms, long joinsPerSecond, int first) {
         long startNs = System.nanoTime();
         long progressNs = startNs;
         int hearing = first;

@@ -2,7 +2,6 @@ package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -90,10 +89,7 @@ final class FanOutBench {
 
     private void cast(Swarm casters, int room) {
         String token = testbed.token("caster", room, Claims.Access.SPEAKER);
-        casters.post(() -> {
-            SwarmClient client = casters.open();
-            client.start(new Caster(client, testbed.relay(), token, room));
-        });
+        Caster.start(casters, testbed.relay(), token, room);
     }
 
     private String measure(Crowd crowd) throws IOException {

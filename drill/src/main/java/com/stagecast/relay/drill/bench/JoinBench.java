@@ -2,7 +2,6 @@ package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,10 +39,7 @@ final class JoinBench {
     String play() throws IOException {
         try (Swarm casters = testbed.network().swarm("casters", false)) {
             String token = testbed.token("caster", 0, Claims.Access.SPEAKER);
-            casters.post(() -> {
-                SwarmClient client = casters.open();
-                client.start(new Caster(client, testbed.relay(), token, 0));
-            });
+            Caster.start(casters, testbed.relay(), token, 0);
             for (int i = 0; i < Math.min(THREADS, trial.loadCpus().count()); i++) {
                 sections.add(new Visitors(testbed.network().swarm("listeners-" + i, false), testbed.relay()));
                 sections.getLast().seat(testbed.token("seated-" + i, 0, Claims.Access.LISTENER));

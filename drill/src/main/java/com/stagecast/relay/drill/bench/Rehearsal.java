@@ -4,7 +4,6 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.ClusterDir;
@@ -61,10 +60,7 @@ public final class Rehearsal implements AutoCloseable {
                 Swarm studio = network.swarm("caster", false);
                 Visitors visitors = new Visitors(network.swarm("listeners", false), relay)) {
             String token = mint(minter, holder, room, Claims.Access.SPEAKER);
-            studio.post(() -> {
-                SwarmClient client = studio.open();
-                client.start(new Caster(client, relay, token, 0));
-            });
+            Caster.start(studio, relay, token, 0);
             AtomicLong arrived = new AtomicLong();
             AtomicLong heard = new AtomicLong();
             await("its listeners", () -> {

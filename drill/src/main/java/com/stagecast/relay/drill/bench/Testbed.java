@@ -24,8 +24,10 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A real one-cell cluster in a temporary folder, with one voice server on cores of its own. */
 final class Testbed implements AutoCloseable {
@@ -45,6 +47,7 @@ final class Testbed implements AutoCloseable {
     private final LocalCluster nodes;
     private final Minter minter;
     private final Relay relay;
+    private @Nullable Process server;
 
     Testbed(Trial trial, Network network) throws IOException {
         this.trial = trial;
@@ -65,12 +68,7 @@ final class Testbed implements AutoCloseable {
 
     /** Starts the nodes, and makes the rooms, each with a holder of the floor named "caster". */
     void start() throws IOException {
-        Jvm measured = Jvm.LOADED.with(trial.serverOptions().toArray(String[]::new));
-        nodes.start(
-                SERVER,
-                measured.under(network.enterServer())
-                        .under(trial.serverCpus().pin())
-                        .owned());
+        startServer();
         for (String name : file.names()) {
             if (!name.equals(SERVER)) {
                 nodes.start(name, Jvm.LOADED.owned());
@@ -87,6 +85,19 @@ final class Testbed implements AutoCloseable {
                         write(api, new Write.GrantFloor(room, "caster"));
                     });
         }
+    }
+
+    void startServer() throws IOException {
+        Jvm measured = Jvm.LOADED.with(trial.serverOptions().toArray(String[]::new));
+        server = nodes.start(
+                SERVER,
+                measured.under(network.enterServer())
+                        .under(trial.serverCpus().pin())
+                        .owned());
+    }
+
+    void killServer() {
+        Objects.requireNonNull(server).destroyForcibly().onExit().join();
     }
 
     Network network() {
