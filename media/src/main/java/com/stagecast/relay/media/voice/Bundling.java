@@ -88,9 +88,12 @@ final class Bundling {
         }
     }
 
+    /** The surge ends at three frames, however small the bundles were before it. */
     private void raise(long nowNs) {
-        surge.onShortage(Math.max(frames, MAX_FRAMES - 1), nowNs);
-        set(Math.max(frames, surge.frames()));
+        framesForCpu = Math.max(framesForCpu, MAX_FRAMES);
+        tightNs = nowNs;
+        surge.onShortage(frames, nowNs);
+        set(Math.max(frames, Math.max(framesForCpu, surge.frames())));
     }
 
     boolean isAtMost() {
@@ -103,7 +106,7 @@ final class Bundling {
         return (full && atLimit) || surge.frames() > MAX_FRAMES + 1;
     }
 
-    /** Whether it has been full for longer than a lost neighbour's listeners take to arrive, and one frame more was not enough. */
+    /** Whether large bundles leave it full for longer than a lost neighbour's listeners take to arrive. */
     boolean isSwamped() {
         return full && frames > MAX_FRAMES + 1;
     }
