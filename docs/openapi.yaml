@@ -456,7 +456,7 @@ components:
 
   schemas:
     Next: { type: string, description: The `after` of the next page. Empty on the last. }
-    Missed: { type: boolean, description: Some events are no longer kept. Read the present state afresh. }
+    Missed: { type: boolean, description: Some events are no longer kept or the place is not from this cluster. Read the present state afresh. }
     Generation: { type: integer, description: Rises with each of a listener's assignments. }
     SilentCells: { type: array, items: { type: string }, description: Cells that did not answer and are left out. }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }

@@ -81,6 +81,18 @@ class ApiTest {
     }
 
     @Test
+    void tellsAReaderWhoseEventIdIsFromElsewhereToStartAfresh() {
+        ok(new Write.CreateRoom("before"));
+        Read.EventPage page = ok(new Read.ListEvents("", 99_999, 10));
+        ok(new Write.CreateRoom("after"));
+
+        assertThat(page.missed()).isTrue();
+        assertThat(ok(new Read.ListEvents("", page.next(), 10)).events())
+                .extracting(Event::room)
+                .containsExactly("after");
+    }
+
+    @Test
     void takesBothSpellingsOfAnAccentAsOneName() {
         assertThat(ok(new Write.CreateRoom("cafe\u0301"))).isEqualTo(ok(new Read.GetRoom("caf\u00e9")));
     }

@@ -20,6 +20,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Posts events to webhooks, in order and at least once. Each receiver has one post in flight, on a thread of its own,
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the registry's thread.
  */
 public final class WebhookSender implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration POST_TIMEOUT = Duration.ofSeconds(10);
     private static final long FIRST_RETRY_NS = Timing.SECOND / 2;
@@ -78,8 +81,8 @@ public final class WebhookSender implements AutoCloseable {
                     long wallMs = env.wallMs();
                     List<String> secrets = outbox.secrets(hook.name());
                     Thread.startVirtualThread(() -> {
-                        boolean taken = post(hook, secrets, page, wallMs);
-                        env.post(() -> onPosted(hook, receiver, page.next(), taken));
+                        String failure = post(hook, secrets, page, wallMs);
+                        env.post(() -> onPosted(hook, receiver, page.next(), failure));
                     });
                 }
             }
@@ -91,7 +94,15 @@ public final class WebhookSender implements AutoCloseable {
         return hook.secret() + hook.url();
     }
 
-    private void onPosted(Read.Webhook hook, Receiver receiver, long lastEvent, boolean taken) {
+    private void onPosted(Read.Webhook hook, Receiver receiver, long lastEvent, @Nullable String failure) {
+        boolean taken = failure == null;
+        boolean wasFailing = receiver.retryNs > FIRST_RETRY_NS;
+        // By name, since a URL may hold a secret.
+        if (!taken && !wasFailing) {
+            LOG.warn("webhook {} fails, and will be tried until it works: {}", hook.name(), failure);
+        } else if (taken && wasFailing) {
+            LOG.info("webhook {} works again", hook.name());
+        }
         env.counters()
                 .get("webhook_posts_total:" + (taken ? "taken" : "failed"))
                 .increment();
@@ -107,7 +118,8 @@ public final class WebhookSender implements AutoCloseable {
         }
     }
 
-    private boolean post(Read.Webhook hook, List<String> secrets, Read.EventPage page, long wallMs) {
+    /** Returns why the receiver did not take the page, or null if it did. */
+    private @Nullable String post(Read.Webhook hook, List<String> secrets, Read.EventPage page, long wallMs) {
         byte[] body = Json.write(page);
         String id = "events_" + page.events().getFirst().id() + "_" + page.next();
         HttpRequest request = HttpRequest.newBuilder(URI.create(hook.url()))
@@ -125,9 +137,9 @@ public final class WebhookSender implements AutoCloseable {
         try {
             HttpResponse<InputStream> response = client().send(request, HttpResponse.BodyHandlers.ofInputStream());
             response.body().close(); // unread, since a receiver could send one without end
-            return response.statusCode() / 100 == 2;
+            return response.statusCode() / 100 == 2 ? null : "it answered " + response.statusCode();
         } catch (IOException | InterruptedException e) {
-            return false;
+            return e.toString();
         }
     }
 

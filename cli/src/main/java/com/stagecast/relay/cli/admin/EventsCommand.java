@@ -30,7 +30,10 @@ public final class EventsCommand implements Callable<Integer> {
         while (true) {
             Read.EventPage page = api.call(new Read.ListEvents(room, after, RequestChecks.MAX_PAGE));
             if (page.missed()) {
-                api.note("Some events after " + after + " are no longer kept.");
+                api.note(
+                        page.next() < after
+                                ? "There has been no event " + after + "."
+                                : "Some events after " + after + " are no longer kept.");
             }
             if (!page.events().isEmpty()) {
                 api.print(page.events());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import picocli.CommandLine.Help.Ansi;
 
 /** Lays an answer out for people: its plain fields one to a line, and each list of records as a table. */
 final class Tables {
@@ -23,7 +24,7 @@ final class Tables {
             if (value.isArray() && value.path(0).isObject()) {
                 parts.add(table(value));
             } else {
-                plain.add(List.of(name, text(name, value)));
+                plain.add(List.of(label(name), text(name, value)));
             }
         });
         if (!plain.isEmpty()) {
@@ -38,7 +39,7 @@ final class Tables {
         }
         List<List<String>> rows = new ArrayList<>();
         rows.add(flatten(records.get(0)).keySet().stream()
-                .map(name -> name.toUpperCase(Locale.ROOT))
+                .map(name -> label(name).toUpperCase(Locale.ROOT))
                 .toList());
         records.forEach(each -> rows.add(flatten(each).entrySet().stream()
                 .map(field -> text(field.getKey(), field.getValue()))
@@ -53,11 +54,25 @@ final class Tables {
         return fields;
     }
 
+    private static boolean isTime(String name) {
+        return name.endsWith("at_ms") || name.endsWith("by_ms");
+    }
+
+    /** A time is shown as a date, so its name loses the unit. */
+    private static String label(String name) {
+        return isTime(name) ? name.replaceFirst("_ms$", "") : name;
+    }
+
+    /** In a terminal's columns, of which Chinese, Japanese and Korean take two for each character. */
+    private static int width(String text) {
+        return Ansi.OFF.text(text.replace('@', ' ')).getCJKAdjustedLength(); // '@' would start picocli's markup
+    }
+
     private static String text(String name, JsonNode value) {
         String text = value.isArray()
                 ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
                 : value.asText();
-        if (name.endsWith("at_ms") || name.endsWith("by_ms")) {
+        if (isTime(name)) {
             text = value.asLong() == 0
                     ? ""
                     : Instant.ofEpochMilli(value.asLong())
@@ -71,13 +86,13 @@ final class Tables {
         int[] widths = new int[rows.getFirst().size()];
         for (List<String> row : rows) {
             for (int i = 0; i < widths.length; i++) {
-                widths[i] = Math.max(widths[i], row.get(i).length());
+                widths[i] = Math.max(widths[i], width(row.get(i)));
             }
         }
         StringBuilder out = new StringBuilder();
         for (List<String> row : rows) {
             for (int i = 0; i < widths.length - 1; i++) {
-                out.append(row.get(i)).repeat(' ', widths[i] - row.get(i).length() + 2);
+                out.append(row.get(i)).repeat(' ', widths[i] - width(row.get(i)) + 2);
             }
             out.append(row.getLast()).append('\n');
         }

@@ -18,6 +18,7 @@ public final class WebhookCommand {
     void set(@Mixin Api api, @Parameters(paramLabel = "NAME") String name, @Parameters(paramLabel = "URL") String url)
             throws IOException {
         api.run(new Write.PutWebhook(name, url));
+        api.note("'stagecast webhook list' shows the secret that signs its posts.");
     }
 
     @Command(description = "Remove a webhook.")

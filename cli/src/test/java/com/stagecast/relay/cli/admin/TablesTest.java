@@ -27,6 +27,16 @@ class TablesTest {
                 .contains("1970-01-02T00:00:00Z", "?[2Jfinal");
     }
 
+    @Test
+    void keepsColumnsStraightBesideWideCharacters() {
+        assertThat(shown(List.of(new Read.CellCount("決勝戦", 1), new Read.CellCount("@|x y|@", 2))))
+                .isEqualTo("""
+                        CELL     LISTENERS
+                        決勝戦   1
+                        @|x y|@  2
+                        """);
+    }
+
     private static String shown(Object answer) {
         return Tables.of(Json.MAPPER.valueToTree(answer));
     }

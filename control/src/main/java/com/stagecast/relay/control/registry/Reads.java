@@ -40,7 +40,7 @@ final class Reads {
         switch (read) {
             case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
             case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
-            case Read.ListEvents r -> done.accept(state.events().after(r.room(), r.after(), r.limit()));
+            case Read.ListEvents r -> done.accept(events(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
@@ -82,6 +82,13 @@ final class Reads {
             page.add(RoomInfo.of(rest.next()));
         }
         return new Read.RoomPage(page, rest.hasNext() ? page.getLast().name() : "");
+    }
+
+    /** An id that this registry never gave out would otherwise hide every event until the ids had caught up with it. */
+    private Read.EventPage events(Read.ListEvents asked) {
+        return asked.after() > state.catalog().version()
+                ? new Read.EventPage(List.of(), state.catalog().version(), true)
+                : state.events().after(asked.room(), asked.after(), asked.limit());
     }
 
     private Room room(String name) {

@@ -16,7 +16,8 @@ printf 'net.core.rmem_max = 4194304\nnet.core.wmem_max = 4194304\n' >/etc/sysctl
 sysctl -q -p /etc/sysctl.d/60-stagecast.conf
 
 install -d -o stagecast /var/cache/stagecast
-(cd / && runuser -u stagecast -- env STAGECAST_CACHE=/var/cache/stagecast /opt/stagecast/stagecast prepare)
+# Without the caller's JAVA_HOME, which the units will not have. Nodes can do without a cache.
+(cd / && runuser -u stagecast -- env -u JAVA_HOME STAGECAST_CACHE=/var/cache/stagecast /opt/stagecast/stagecast prepare) || true
 
 cp "$home/install/stagecast@.service" "$home/install/$host/stagecast.target" /etc/systemd/system/
 systemctl daemon-reload
