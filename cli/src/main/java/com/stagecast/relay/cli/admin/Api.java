@@ -11,6 +11,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -110,9 +111,6 @@ final class Api {
                     "set $" + TOKEN_VARIABLE + ", or name a --dir with the cluster's secrets");
         }
         Minter minter = dir().minter();
-        return () -> {
-            long nowMs = System.currentTimeMillis();
-            return minter.mint(new Claims("cli", "", Claims.Access.ADMIN, nowMs, nowMs + TOKEN_LIFE.toMillis()));
-        };
+        return () -> minter.mint(FreshClaims.of("cli", "", Claims.Access.ADMIN, TOKEN_LIFE));
     }
 }

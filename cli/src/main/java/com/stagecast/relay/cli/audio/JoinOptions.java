@@ -4,6 +4,7 @@ import com.stagecast.relay.cli.cluster.DirOption;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
@@ -51,11 +52,8 @@ final class JoinOptions {
         if (!token.isEmpty()) {
             return token;
         }
-        long nowMs = System.currentTimeMillis();
         String name = Names.participant(participant.isEmpty() ? usualParticipant : participant);
-        return localCluster()
-                .minter()
-                .mint(new Claims(name, Names.room(room), role, nowMs, nowMs + TOKEN_LIFE.toMillis()));
+        return localCluster().minter().mint(FreshClaims.of(name, Names.room(room), role, TOKEN_LIFE));
     }
 
     Duration patience() {

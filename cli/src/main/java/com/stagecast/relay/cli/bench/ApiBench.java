@@ -10,6 +10,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -59,14 +60,7 @@ public final class ApiBench implements Callable<Integer> {
         Path folder = Files.createTempDirectory("stagecast-bench");
         ClusterDir dir =
                 ClusterDir.create(folder, ClusterFile.of(Layout.compact(2, 2, 100, FreePorts.forNodes(NODES))));
-        long nowMs = System.currentTimeMillis();
-        String token = dir.minter()
-                .mint(new Claims(
-                        "bench",
-                        "",
-                        Claims.Access.ADMIN,
-                        nowMs,
-                        nowMs + Duration.ofDays(1).toMillis()));
+        String token = dir.minter().mint(FreshClaims.of("bench", "", Claims.Access.ADMIN, Duration.ofDays(1)));
         try (LocalCluster cluster = new LocalCluster(dir);
                 ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
             for (String node : dir.read().names()) {

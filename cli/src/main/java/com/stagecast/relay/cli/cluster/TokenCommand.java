@@ -2,7 +2,9 @@ package com.stagecast.relay.cli.cluster;
 
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,13 +43,11 @@ public final class TokenCommand implements Callable<Integer> {
         if (lifeS < 1) {
             throw new IllegalArgumentException("--ttl-s must be at least 1");
         }
-        long nowMs = System.currentTimeMillis();
-        Claims claims = new Claims(
+        Claims claims = FreshClaims.of(
                 Names.participant(participant.isEmpty() ? "admin" : participant),
                 room.isEmpty() ? "" : Names.room(room),
                 role,
-                nowMs,
-                nowMs + lifeS * 1000L);
+                Duration.ofSeconds(lifeS));
         spec.commandLine().getOut().println(cluster.dir().minter().mint(claims));
         return 0;
     }

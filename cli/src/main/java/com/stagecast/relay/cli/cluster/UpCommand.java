@@ -7,6 +7,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -116,8 +117,7 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private static String roomPage(ClusterDir dir, ClusterFile file) throws IOException {
-        long nowMs = System.currentTimeMillis();
-        Claims guest = new Claims("guest", "final", Claims.Access.SPEAKER, nowMs, nowMs + LINK_LIFE.toMillis());
+        Claims guest = FreshClaims.of("guest", "final", Claims.Access.SPEAKER, LINK_LIFE);
         return file.nodes(Role.VOICE).getFirst().url(NodeConfig.Service.EDGE) + "/#token="
                 + dir.minter().mint(guest);
     }

@@ -9,12 +9,14 @@ import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,8 +78,7 @@ public final class Rehearsal implements AutoCloseable {
     }
 
     private static String mint(Minter minter, String participant, String room, Claims.Access access) {
-        long nowMs = System.currentTimeMillis();
-        return minter.mint(new Claims(participant, room, access, nowMs, nowMs + PATIENCE_NS / Timing.MS));
+        return minter.mint(FreshClaims.of(participant, room, access, Duration.ofNanos(PATIENCE_NS)));
     }
 
     private static void await(String what, BooleanSupplier done) throws IOException {

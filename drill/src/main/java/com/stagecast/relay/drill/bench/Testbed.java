@@ -14,6 +14,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -146,9 +147,7 @@ final class Testbed implements AutoCloseable {
     }
 
     private String mint(String participant, String room, Claims.Access access) {
-        long nowMs = System.currentTimeMillis();
-        return minter.mint(new Claims(
-                participant, room, access, nowMs, nowMs + Duration.ofDays(1).toMillis()));
+        return minter.mint(FreshClaims.of(participant, room, access, Duration.ofDays(1)));
     }
 
     private static String roomName(int room) {

@@ -15,12 +15,13 @@ import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /** What the rigs with real processes, sockets and disks have in common. */
 public abstract class RealRig extends ClusterRig {
@@ -104,7 +105,6 @@ public abstract class RealRig extends ClusterRig {
     }
 
     static String mint(Minter minter, String participant, String room, Claims.Access access) {
-        long nowMs = System.currentTimeMillis();
-        return minter.mint(new Claims(participant, room, access, nowMs, nowMs + TimeUnit.DAYS.toMillis(1)));
+        return minter.mint(FreshClaims.of(participant, room, access, Duration.ofDays(1)));
     }
 }
