@@ -21,6 +21,9 @@ final class Leases {
     /** Bounds what leases cost the disks, however many brokers ask. */
     private static final long MARK_INTERVAL_NS = 50 * Timing.MS;
 
+    /** Brokers ask at about the same moment, so the first waits this long for the others. */
+    private static final long GATHER_NS = 5 * Timing.MS;
+
     /** An older request has outlived the lease that it asked for. */
     private static final int MAX_MARKS = (int) (Timing.BROKER_LEASE_NS / MARK_INTERVAL_NS);
 
@@ -42,6 +45,9 @@ final class Leases {
     }
 
     void onRequest(Link from, long nonce) {
+        if (unmarked.isEmpty()) {
+            markAtNs = Math.max(markAtNs, env.nowNs() + GATHER_NS);
+        }
         List<Long> nonces = unmarked.computeIfAbsent(from, _ -> new ArrayList<>());
         if (nonces.size() < MAX_REQUESTS_PER_LINK) {
             nonces.add(nonce);
@@ -72,6 +78,7 @@ final class Leases {
                 byMark.pollFirstEntry();
                 env.counters().dropped("lease_requests_expired").increment();
             }
+            return Long.MAX_VALUE;
         }
         return markAtNs;
     }

@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -24,6 +25,11 @@ final class SenderThread {
     private static final int WORTH_WAKING = 3;
 
     private static final long FULL_WAIT_NS = 100_000;
+
+    /** A thread with no work wakes only to keep its load current, which matters little once that is this low. */
+    private static final double IDLE_LOAD = 0.05;
+
+    private static final long IDLE_WAIT_NS = 2 * Timing.SECOND;
 
     private final Address[] destinations = new Address[SLOTS];
     private final long[] starts = new long[SLOTS];
@@ -139,7 +145,7 @@ final class SenderThread {
                 long nowNs = System.nanoTime();
                 meter.update(nowNs);
                 if (end == published) {
-                    LockSupport.parkNanos(LoadMeter.WINDOW_NS);
+                    LockSupport.parkNanos(meter.load() > IDLE_LOAD ? LoadMeter.WINDOW_NS : IDLE_WAIT_NS);
                     meter.slept(System.nanoTime() - nowNs);
                 }
             }

@@ -78,7 +78,8 @@ final class Lease {
             reckon();
         }
         if (now >= askAtNs) {
-            askAtNs = now + ASK_INTERVAL_NS;
+            // Brokers whose clocks agree ask together, and so share one entry of the registry's log.
+            askAtNs = now + ASK_INTERVAL_NS - Math.floorMod(env.wallMs(), ASK_INTERVAL_NS / Timing.MS) * Timing.MS;
             env.counters().get("leased").set(isHeld(now) ? 1 : 0);
             new FenceMessage.LeaseRequest(now).write(out);
             mesh.links(Role.REGISTRY).forEach(link -> link.send(out));

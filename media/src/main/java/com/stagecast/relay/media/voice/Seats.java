@@ -50,6 +50,10 @@ final class Seats {
         return (int) byState[state.ordinal()].value();
     }
 
+    boolean isEmpty() {
+        return round.isEmpty();
+    }
+
     boolean isFull() {
         return count(Seat.State.SEATED) + count(Seat.State.JOINING) >= rules.seats();
     }

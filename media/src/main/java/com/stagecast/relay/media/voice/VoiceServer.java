@@ -90,6 +90,7 @@ public final class VoiceServer implements Machine {
             roster.peers().setStrained(fanOut.congestion.isQueued(nowNs));
         }
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
-        return fanOut.sendSlice() ? nowNs : Math.min(dueNs, stepAtNs);
+        // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
+        return fanOut.sendSlice() ? nowNs : seats.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
     }
 }
