@@ -36,6 +36,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Running state machines on real sockets](real-threads-and-sockets.md)
 - [The send path](send-path.md)
 - [A frame path that allocates nothing, and what a listener weighs](frame-path.md)
+- [What an idle cluster does](idling.md)
 - [Bundling](bundling.md)
 - [Encrypting once for many listeners](encrypting-once.md)
 - [Audio on a core that the JVM also wants](sharing-a-core.md)

@@ -18,15 +18,42 @@ and a test checks on 20,000 random frames that passing and offering come to the 
 What still allocates: a frame that waits behind a hole; one lasting copy for a room's browsers; pings and other upkeep; and a sender's address, when it has dropped out of a table of 1,024.
 The test does not cover the real sockets' layer.
 
+## A broker that woke too often
+
+With 500 rooms a broker's cost rose from 12 to 22 µs a frame after the tag `baseline`. The cause was in the benchmark. Its speakers used to share a socket and send in batches, and now each has its own, as real ones do.
+The same build shows both costs, one run each:
+
+| Speakers | Broker's sleeps a second | µs a frame |
+|---|---|---|
+| Share a socket | 2,500 | 12.3 |
+| Have a socket each | 6,800 | 19.0 |
+| The same, while frames gather in the socket (ac84fde) | 900 | 9.3 |
+
+So the higher cost was the true one, and it was that of falling asleep and waking. Each wake-up only added a few frames to a datagram that would wait up to 2 ms for company anyway. The publisher now tells its loop
+that datagrams may wait until then too. Unlike the nap that [failed on the voice server](send-path.md#a-second-look-with-cores-of-our-own), this needs no guess about the traffic, and does nothing with 32 rooms or fewer.
+
+Three alternating runs of 5772ebf and ac84fde gave 25.8, 25.0 and 24.8 µs against 11.3, 9.9 and 9.4 for the broker, and 7.5, 7.4 and 7.1 against 5.1, 4.5 and 4.3 for the bridge.
+The price is that a datagram which would have filled early no longer leaves early: in the runs of the table, p99 went from 22 to 25 ms. The simulation ignores the hint, so only real runs show that delay.
+
 ## Memory
 
-`bench fanout --memory` takes the live heap with 400 listeners and with 4,000, one run each:
+The limit is 1 KiB for a listener, and a listener has a seat on one server and a standby session on another. With ordinary object headers the two took 1,806 bytes, and with compact ones 1,647.
+We first left it at that, believing that only arrays of fields, all through the voice server, could close the gap. A histogram showed otherwise. Under ZGC a pointer takes 8 bytes, so a small object
+costs 16 before it holds anything, and a `HashMap` entry 56.
 
-| Object headers | A seat | A seat and a standby session |
+| Bytes for each listener, of 4,000 | Before | What changed |
 |---|---|---|
-| Ordinary | 1,050 bytes | 1,806 |
-| Compact (kept) | 955 | 1,647 |
+| Two sessions, with keys and replay windows | 352 | One object of 112 bytes each (0cd6d14) |
+| Two seats, with passes and allowances | 512 | One object of 160 bytes each (0cd6d14, 0c0ef99). The handshake's answer is dropped at the first ping, and address challenges have a table of their own |
+| Entries of three maps, and their tables | 227 | Two `Index`es, which hold only the values. The set of seats that the directory has heard of is gone: it differs from the claims only where a change is queued (8fbfd7d) |
+| The claim, its key and its list | 128 | One object of 56 bytes |
+| The waves' copies of their recipients | 64 | None for standbys, which are sent one datagram after each silence |
+| Names, addresses, the table of sessions, and the rest | about 300 | |
+| In all, measured | 1,593 | 972 |
 
-So a seat is within the limit of 1 KiB, but **a listener is not, once its standby on another server is counted.** Nothing in it is large. A session is about ten small objects, whose pointers take 8 bytes under ZGC:
-the seat 184 bytes, its two keys 96, the session 64, the pass and the name 112. A seat adds about 270 for its claim at the directory. Getting under 1 KiB for both would take arrays of fields in place of
-these objects, all through the voice server, to save 3 MB on a server of 5,000. We left it.
+Some of the 1,647 was the benchmark's error. It waited 10 s for handshakes to be forgotten, and a server remembers their numbers for up to 20 s. Both totals above are after 21 s.
+
+The table of sessions stays a map from numbers. An `Index` would save 32 bytes more, but each probe would follow two pointers, and anybody can send a session number.
+Deliveries cost what they did. In three alternating runs, 5,000 listeners with standbys took 2.47, 2.54 and 2.55 µs before and 2.65, 2.32 and 2.39 after; 12,000 through AF_XDP took 1.36, 1.31 and 1.31 against 1.42, 1.33 and 1.25.
+
+The margin is thin. A `long` more in a seat costs 16 bytes, and names as long as a UUID would cost about 48, which is over the limit where the tables have just doubled.

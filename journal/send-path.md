@@ -46,6 +46,23 @@ listeners, 7.9 to 9.4 and 9.1 to 11.3. Any difference is inside the noise, but t
 **So does the load.** One round with 75,000 datagrams a second for everybody gave 1.19 times the loop's cost, and 1.07, 2.91, 1.72 and 4.48 times as cheap as Mumble (UDP 1 and 3, AF_XDP 1 and 3; send-only 2.93).
 There Mumble was up to 0.8 full and we were about half idle, so the published rounds give each server about three quarters of a core.
 
+## Whether pings are the rest
+
+We suspected that listeners' and standbys' pings, which arrive through the ordinary socket, were much of what AF_XDP still costs. A profile of the voice thread, with call stacks and standbys on, says that they are not:
+
+| Share of the thread's samples | 2,500 listeners, 1 frame | 6,000 listeners, 3 frames |
+|---|---|---|
+| In the system call that sends | 87% | 81% |
+| of which the receiver's side | 65% | 61% |
+| Headers, checksums and the route's look-up | 3.5% | 4.3% |
+| Tags | 1.5% | 1.4% |
+| Reading, opening and answering all that arrives, and sleeping between | 1.7% | 6.5% |
+
+By count, the answers are another 1.3% and 4% of the datagrams sent. With no pings at all, the median ratios to Mumble would rise from 1.75 to about 1.8, and from 4.74 to about 5.3: short of 2 and 6. So nothing was built.
+Where each listener has an address of its own, the third row is 8.5% (12,000 listeners), which we take to be cache misses in the table of routes. A flat table might save half of the difference, and was not tried.
+
+12,000 listeners with standbys had failed only because their simulated clients had five cores. With 15 they held in six runs of six, three at 5772ebf and three at ac84fde. A seventh, under the profiler, got every frame but packed 3.12 to a datagram.
+
 ## Other attempts
 
 - **No IP id.** `__ip_select_ident` had 2.6% of the profile. With `IP_PMTUDISC_PROBE` a datagram is never fragmented and needs no id. The trial above cannot resolve so small a gain. It stays, and assumes what QUIC does: a path carries 1,280 bytes.
