@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { importJWK, SignJWT } from "jose";
+import { nowMs } from "../client/clock.js";
 import { parseRelay, type Relay } from "../client/door.js";
 
 export const LAUNCHER = process.env.STAGECAST ?? fileURLToPath(new URL("../../../stagecast", import.meta.url));
@@ -24,6 +25,11 @@ export interface NodeSpec {
   cell?: string;
   lane?: "a" | "b";
   spare?: boolean;
+}
+
+interface Exit {
+  status?: number | null;
+  atMs?: number;
 }
 
 /** Polls until `condition` holds. */
@@ -132,11 +138,12 @@ export class Cluster {
     await Promise.all(exits);
   }
 
-  /** Lets a node end by itself once. The function that it returns gives its exit status, or null while it runs. */
-  letLeave(name: string): () => number | null {
-    const child = this.running.get(name);
+  /** Lets a node end by itself once. What it returns is filled in when the node does. */
+  letLeave(name: string): Exit {
+    const exit: Exit = {};
     this.leaving.add(name);
-    return () => child?.exitCode ?? null;
+    this.running.get(name)?.once("exit", (status) => Object.assign(exit, { status, atMs: nowMs() }));
+    return exit;
   }
 
   /** Whether a node's metric of this name is 1. */

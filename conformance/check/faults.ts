@@ -83,7 +83,7 @@ async function serverInUse({ cluster, api, random, room }: Stage, cell: string):
 export const broker: Target = async (stage) => [stage.random.pick(await slotHolders(stage))];
 export const bridge: Target = ({ cluster, random }) => [random.pick(cluster.named("bridge", "cell-1"))];
 export const voice: Target = (stage) => serverInUse(stage, "cell-1");
-const voiceAndBridge: Target = (stage) => serverInUse(stage, stage.random.pick(CELLS.slice(1)));
+export const voiceAndBridge: Target = (stage) => serverInUse(stage, stage.random.pick(CELLS.slice(1)));
 export const registryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("registry"));
 export const directoryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("directory", "cell-1"));
 const allControl: Target = ({ cluster }) => controlNodes(cluster);

@@ -1,16 +1,17 @@
 /** What an operator does during a show, and what clients may try: docs/cells.md, keys.md and limits.md. */
-import { cp } from "node:fs/promises";
+import { cp, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { exportJWK, generateKeyPair, SignJWT } from "jose";
 import { nowMs } from "../client/clock.js";
 import type { Relay } from "../client/door.js";
 import { Api, roomPath } from "./api.js";
+import { fillPort, followEvents, pressLimits } from "./backend.js";
 import { until } from "./cluster.js";
 import {
   type Action,
   bridge,
   broker,
-  CELLS,
   directoryLeader,
   kill,
   type Plan,
@@ -19,14 +20,14 @@ import {
   type Stage,
   type Target,
   voice,
+  voiceAndBridge,
 } from "./faults.js";
-import { played } from "./record.js";
-import type { Access } from "./show.js";
+import { abandonJoins, barBeforehand, expectGuest, fallSilent, guest, guestName } from "./guests.js";
+import type { Span } from "./record.js";
 
 /** A node looks at its keys every 2 s. */
 const KEYS_TAKEN_MS = 4000;
 const DRAIN_MS = 4000;
-const JOIN_MS = 10_000;
 
 interface ClusterState {
   nodes: { name: string; health: string; listeners: number }[];
@@ -42,47 +43,49 @@ async function untilHealth(stage: Stage, names: string[], health: string): Promi
   await until(`${names} to be ${health}`, reached, 30_000);
 }
 
-async function guest({ show }: Stage, cell: string, access?: Access) {
-  const hearing = await show.addListener(`guest-${show.record.listeners.length}`, "visitor", cell, access);
-  const listener = show.listeners.get(hearing.name);
-  if (!listener) throw new Error(`${hearing.name} is gone`);
-  await until(`${hearing.name} to hear or be refused`, () => played(hearing).length > 0 || listener.ended, JOIN_MS);
-  return { hearing, listener };
+async function expectIdle(stage: Stage, nodes: string[]): Promise<void> {
+  const { nodes: all, slots } = await state(stage);
+  const seats = all.filter(({ name, listeners }) => nodes.includes(name) && listeners > 0);
+  stage.show.expect("work left after a drain", [...seats, ...slots.filter((slot) => nodes.includes(slot.broker))], []);
 }
 
-async function expectGuest(stage: Stage, what: string, documented: string, access?: Access): Promise<void> {
-  const { hearing, listener } = await guest(stage, stage.random.pick(CELLS), access);
-  stage.show.expect(what, listener.ended ?? "hears", documented);
-  stage.show.removeListener(hearing, true);
+/** The deadline is known only as closely as the call's commit is. */
+async function drain(stage: Stage, nodes: string[], path: string, whenEmpty?: (deadline: Span) => Promise<void>) {
+  const startMs = nowMs() + DRAIN_MS;
+  await stage.api.must("PUT", `${path}/drain`, { within_ms: DRAIN_MS });
+  const endMs = nowMs() + DRAIN_MS;
+  await sleep(DRAIN_MS + 2000);
+  await expectIdle(stage, nodes);
+  await whenEmpty?.({ startMs, endMs });
+  await stage.api.must("DELETE", `${path}/drain`);
 }
-
-const drain =
-  (pathOf: (stage: Stage, nodes: string[]) => string, whenEmpty?: Action): Action =>
-  async (stage, nodes) => {
-    const path = `${pathOf(stage, nodes)}/drain`;
-    await stage.api.must("PUT", path, { within_ms: DRAIN_MS });
-    await sleep(DRAIN_MS + 2000);
-    const { nodes: all, slots } = await state(stage);
-    const seats = all.filter(({ name, listeners }) => nodes.includes(name) && listeners > 0);
-    stage.show.expect(
-      "work left after a drain",
-      [...seats, ...slots.filter((slot) => nodes.includes(slot.broker))],
-      [],
-    );
-    await whenEmpty?.(stage, nodes);
-    await stage.api.must("DELETE", path);
-  };
 
 /** A drained node exits by itself. Started again, it waits to be undrained. */
 const drainAndRestart: Action = async (stage, nodes) => {
-  const statuses = nodes.map((node) => stage.cluster.letLeave(node));
-  const restart: Action = async ({ cluster, show }) => {
-    for (const status of statuses) show.expect("a drained node's exit status", status(), 0);
+  const { cluster, show } = stage;
+  const [node = ""] = nodes;
+  const exit = cluster.letLeave(node);
+  const restart = async (deadline: Span) => {
+    const { status, atMs = Number.MAX_VALUE } = exit;
+    show.expect("a drained node's exit status", status, 0);
+    const offMs = Math.max(deadline.startMs - atMs, atMs - deadline.endMs);
+    show.expect(`an exit within a second of the deadline (${Math.round(offMs)} ms)`, offMs <= 1000, true);
     await cluster.start(nodes);
+    await sleep(DRAIN_MS + 2000);
+    await expectIdle(stage, nodes);
   };
-  await drain(() => `/v1/nodes/${nodes[0]}`, restart)(stage, nodes);
+  await drain(stage, nodes, `/v1/nodes/${node}`, restart);
 };
-const drainCell = drain(() => "/v1/cells/cell-1");
+
+/** In these three no node may exit. One that does is reported as having ended by itself. */
+const drainCell: Action = (stage, nodes) => drain(stage, nodes, "/v1/cells/cell-1");
+const drainNode: Action = (stage, nodes) => drain(stage, nodes, `/v1/nodes/${nodes[0]}`);
+const undrainEarly: Action = async ({ api }, [node]) => {
+  await api.must("PUT", `/v1/nodes/${node}/drain`, { within_ms: DRAIN_MS });
+  await sleep(DRAIN_MS / 2);
+  await api.must("DELETE", `/v1/nodes/${node}/drain`);
+  await sleep(DRAIN_MS / 2 + 2000);
+};
 
 /** The revoked node gets its new identity last, so that it goes on with the old one meanwhile. */
 const revoke: Action = async (stage, nodes) => {
@@ -134,30 +137,38 @@ const replaceTokenKey: Action = async (stage) => {
   await expectGuest(stage, "the new token key", "hears");
 };
 
-const fallSilent: Action = async (stage) => {
-  const { hearing, listener } = await guest(stage, "cell-1");
-  await sleep(1000);
-  listener.fallSilent();
-  hearing.endMs = nowMs();
-  await sleep(12_000);
-  listener.close(false);
-};
-
-const pressLimits: Action = async ({ api, show, room }) => {
-  const listeners = `${roomPath(room)}/listeners`;
-  const calls: [string, number, ...Parameters<Api["status"]>][] = [
-    ["a name of 128 bytes", 201, "POST", "/v1/rooms", { room: "é".repeat(64) }],
-    ["a name of 129 bytes", 400, "POST", "/v1/rooms", { room: `${"é".repeat(64)}x` }],
-    ["a key of 128 characters", 201, "POST", "/v1/rooms", { room: "long key" }, "k".repeat(128)],
-    ["a key of 129 characters", 400, "POST", "/v1/rooms", { room: "longer key" }, "k".repeat(129)],
-    ["a key for another request", 422, "POST", "/v1/rooms", { room: "other" }, "k".repeat(128)],
-    ["a page of 1,001 rooms", 400, "GET", "/v1/rooms?limit=1001"],
-    ["a page of 201 listeners", 400, "GET", `${listeners}?limit=201`],
-    ["a cell's name of 41 characters", 400, "PUT", `/v1/cells/${"c".repeat(41)}`, {}],
-    ["a weight over a million", 400, "PUT", "/v1/cells/cell-1", { weight: 1_000_001 }],
-    ["a drain over 24 hours", 400, "PUT", "/v1/cells/cell-1/drain", { within_ms: 86_400_001 }],
+/** A key that signs for other services too. It stays in the set until the token key is replaced. */
+const shareTokenKey: Action = async (stage) => {
+  const { cluster, show, room } = stage;
+  const [aud, iss] = ["stagecast", "the identity provider"];
+  const { publicKey, privateKey } = await generateKeyPair("ES256");
+  const file = join(cluster.dir, "jwks.json");
+  const { keys } = JSON.parse(await readFile(file, "utf8"));
+  await writeFile(file, JSON.stringify({ keys: [...keys, { ...(await exportJWK(publicKey)), kid: "sso", aud, iss }] }));
+  await sleep(KEYS_TAKEN_MS);
+  const cases: [claims: object, accepted: boolean][] = [
+    [{ aud, iss }, true],
+    [{ aud: ["shop", aud], iss }, true],
+    [{ aud: "shop", iss }, false],
+    [{ aud: "Stagecast", iss }, false],
+    [{ aud, iss: "another provider" }, false],
+    [{ aud }, false],
+    [{ iss }, false],
   ];
-  for (const [what, documented, ...call] of calls) show.expect(what, await api.status(...call), documented);
+  for (const [claims, accepted] of cases) {
+    const sign = (more: object) =>
+      new SignJWT({ ...claims, ...more })
+        .setProtectedHeader({ alg: "ES256", kid: "sso" })
+        .setExpirationTime("1h")
+        .sign(privateKey);
+    const what = `a shared key's token with ${JSON.stringify(claims)}`;
+    const api = new Api(cluster, await sign({ sub: "backend", role: "admin" }));
+    for (const _ of cluster.named("registry"))
+      show.expect(`${what} at the API`, await api.status("GET", roomPath(room)), accepted ? 200 : 401);
+    const name = guestName(stage);
+    const token = await sign({ sub: name, role: "listener", room });
+    await expectGuest(stage, `${what} at a voice server`, accepted ? "hears" : "BAD_TOKEN", { token }, name);
+  }
 };
 
 async function largestBundle({ cluster }: Stage): Promise<number> {
@@ -191,6 +202,8 @@ const complainTogether: Action = async (stage) => {
 const IN_ANY_ORDER: Plan[] = [
   { name: "drain and restart a voice server", target: voice, action: drainAndRestart, unheard: true },
   { name: "drain and restart a broker", target: broker, action: drainAndRestart, unheard: true },
+  { name: "undrain a voice server in time", target: voice, action: undrainEarly, unheard: true },
+  { name: "drain a voice server that is a bridge too", target: voiceAndBridge, action: drainNode, unheard: true },
   { name: "revoke a voice server", target: voice, action: revoke },
   { name: "revoke a broker", target: broker, action: revoke },
   { name: "revoke a bridge", target: bridge, action: revoke },
@@ -199,6 +212,11 @@ const IN_ANY_ORDER: Plan[] = [
   { name: "a listener falls silent", target: nobody, action: fallSilent, unheard: true },
   { name: "one listener reports a full network", target: nobody, action: complainAlone, unheard: true },
   { name: "press the API's limits", target: nobody, action: pressLimits, unheard: true },
+  { name: "abandoned joins arrive late", target: nobody, action: abandonJoins, unheard: true },
+  { name: "bar a participant beforehand", target: nobody, action: barBeforehand, unheard: true },
+  { name: "share a token key with other services", target: nobody, action: shareTokenKey, unheard: true },
+  { name: "follow events, and a webhook that fails once", target: nobody, action: followEvents, unheard: true },
+  { name: "one host fills a port", target: voice, action: fillPort, unheard: true },
 ];
 
 /** The order of the rest matters: those who joined under a retired key are owed one failover, and no fresh join. */
