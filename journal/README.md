@@ -40,6 +40,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Bundling](bundling.md)
 - [Encrypting once for many listeners](encrypting-once.md)
 - [Audio on a core that the JVM also wants](sharing-a-core.md)
+- [A voice server's first seconds](start-up.md)
 
 ## Browsers
 

@@ -96,4 +96,4 @@ A server on two cores played to 1,500 listeners while 4,000 more joined, one run
 
 G1 is a little cheaper and breaks the limit of 10 ms, so nodes run ZGC. On cores that other work was fighting for, ZGC's own pauses stayed at 0.1 ms, but reaching one took up to 77 ms; Serial paused for 38 ms there.
 The nodes of `stagecast up` use Serial and the first compiler only, to start quickly and stay small. An ahead-of-time cache (`-XX:AOTCache`) had seven of them ready on two cores in 9.0 and 10.8 s, against 14.4 and 13.8 s
-beside it. Training and writing its 66 MB took 19 s, which every fresh build would pay before its first demo, so it is not used.
+beside it. Training and writing its 66 MB took 19 s, which every fresh build would pay before its first demo, so it is not used. [A cheaper cache](start-up.md) came later.
