@@ -55,7 +55,7 @@ final class HostRig extends RealRig implements Share {
             add(new SwarmShard(Swarm.onPorts("clients-" + i, ip), this, SwarmShard.GHOSTS_ON_PORTS, this::steer));
         }
         injector().copyDisks();
-        lookAtLocalServers();
+        lookAtLocalServers(List.copyOf(nodes()));
         List<String> awaited = directs() ? awaited() : fleet.starting();
         if (!awaited.isEmpty()) {
             trouble("the cluster was not ready at the start, for want of " + awaited);
@@ -101,10 +101,11 @@ final class HostRig extends RealRig implements Share {
         return local ? new Usher(device, () -> localServers) : device;
     }
 
-    private void lookAtLocalServers() {
-        localServers = nodes().stream()
+    /** Nobody is steered to a replacement: when it takes listeners, and how many, is for the doors to say. */
+    private void lookAtLocalServers(List<Node> firstNodes) {
+        localServers = firstNodes.stream()
                 .filter(node -> node.has(Role.VOICE) && fleet.isRunning(node))
                 .toList();
-        at(nowNs() + LOOK_EVERY_NS, this::lookAtLocalServers);
+        at(nowNs() + LOOK_EVERY_NS, () -> lookAtLocalServers(firstNodes));
     }
 }

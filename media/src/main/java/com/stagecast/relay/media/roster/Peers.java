@@ -30,6 +30,10 @@ public final class Peers {
     private static final long REPORT_NS = 200 * Timing.MS;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
     private static final int SEATS_WHEN_STRAINED = 20;
+
+    /** Not so few that the doors, which hear of it late, would all send their crowds to one server without a line. */
+    private static final int SEATS_WITH_A_LINE = 200;
+
     private static final int MIN_CROWD = Placement.LISTENERS_PER_SERVER / 2;
 
     private final Env env;
@@ -42,6 +46,7 @@ public final class Peers {
     private final Intake intake = new Intake();
     private int seatsTaken;
     private boolean strained;
+    private boolean line;
     private long reportAtNs;
     private boolean stale;
     private boolean anyFlooded;
@@ -125,6 +130,11 @@ public final class Peers {
         strained = isStrained;
     }
 
+    /** A server with a line at its door is offered less, so that a cold or slow one does not collect the crowd. */
+    public void setLine(boolean hasLine) {
+        line = hasLine;
+    }
+
     void count(long room, int change) {
         seatsTaken += change;
         if (listenersByRoom.addTo(room, change) + change == 0) {
@@ -152,7 +162,10 @@ public final class Peers {
 
     private int seatsToReport() {
         Node current = mesh.catalog().node(self.name());
-        return strained && current != null ? Math.max(seatsTaken, current.seats() - SEATS_WHEN_STRAINED) : seatsTaken;
+        if (current == null || !(strained || line)) {
+            return seatsTaken;
+        }
+        return Math.max(seatsTaken, current.seats() - (strained ? SEATS_WHEN_STRAINED : SEATS_WITH_A_LINE));
     }
 
     private void note(String node, Load load) {
