@@ -16,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +192,28 @@ class JoinTest {
         assertThat(phone.moves).isZero();
         assertThat(phone.missed).isZero();
         assertThat(show.listed()).isOne();
+    }
+
+    @Test
+    void doorsSendFewNewcomersToAServerThatHasALine() {
+        Show show = new Show(Scale.of(1, 2, 4000), 32);
+        show.seat(200, 20);
+        show.nodes(Role.VOICE, 0).getFirst().process().setWorkNs(5 * Timing.MS);
+        arrive(show, 400);
+
+        List<Phone> late = arrive(show, 400);
+        show.run(500);
+
+        assertThat(late).filteredOn(phone -> phone.played > 0).hasSizeGreaterThan(400 * 9 / 10);
+    }
+
+    private static List<Phone> arrive(Show show, int count) {
+        List<Phone> crowd = new ArrayList<>();
+        while (crowd.size() < count) {
+            crowd.add(join(show, show.token("fan" + show.phones.size())));
+            show.run(2);
+        }
+        return crowd;
     }
 
     @Test

@@ -162,7 +162,8 @@ public final class Peers {
 
     private int seatsToReport() {
         Node current = mesh.catalog().node(self.name());
-        if (current == null || !(strained || line)) {
+        // In a flood the doors keep the lines short, and weights that came and went would upset them.
+        if (current == null || !(strained || line || anyFlooded)) {
             return seatsTaken;
         }
         return Math.max(seatsTaken, current.seats() - (strained ? SEATS_WHEN_STRAINED : SEATS_WITH_A_LINE));
