@@ -169,9 +169,10 @@ class JoinTest {
         assertThat(show.world.runUntil(() -> phone.played > 0, Timing.SECOND)).isTrue();
     }
 
-    @Test
-    void aHelloThatOutwaitedItsListenerDoesNotUnseatTheJoinThatFollowed() {
-        Show show = new Show(1, 2, 31);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aHelloThatOutwaitedItsListenerDoesNotUnseatTheJoinThatFollowed(int servers) {
+        Show show = new Show(1, servers, 31);
         Map<Address, byte[]> heldUp = new HashMap<>();
         show.loses = (from, to, datagram) -> {
             if (heldUp.isEmpty() && datagram[0] == Datagram.HELLO && show.byAddress.containsKey(from)) {
@@ -180,7 +181,11 @@ class JoinTest {
             return heldUp.containsKey(to) && show.byAddress.containsKey(from);
         };
         Phone phone = join(show, show.token("ann"));
-        show.run(2000);
+        show.run(800); // It has given up by now, and its goodbye is lost too.
+        if (servers == 1) {
+            show.loses = (_, _, _) -> false;
+        }
+        show.run(1300);
         assertThat(phone.played).isPositive();
         phone.startCounting();
 

@@ -33,6 +33,9 @@ public final class Roster {
     /** A server's first room has no feed until its subscription has been answered, which may cross an ocean. */
     private static final long FEED_GRACE_NS = 500 * Timing.MS;
 
+    /** A join's time is known to the millisecond, and up to another is added to tell joins apart. */
+    private static final long DATING_ERROR_US = 2000;
+
     private final Env env;
     private final Keyring keys;
     private final Catalog catalog;
@@ -83,7 +86,11 @@ public final class Roster {
     public Claim join(long room, String participant, @Nullable Receipt shown, long begunNs, Claim.Holder holder) {
         Seat seat = new Seat(room, participant);
         long begun = clock() - (env.nowNs() - begunNs) / 1000;
-        long generation = Math.max(begun + env.random().nextInt(1000), claims.highestGeneration(seat) + 1);
+        long generation = begun + env.random().nextInt(1000);
+        long held = claims.highestGeneration(seat);
+        // A claim that was made since this join began stands, here as at any other server.
+        boolean overtaken = held > begun + DATING_ERROR_US && held <= clock() + DATING_ERROR_US;
+        generation = overtaken ? generation : Math.max(generation, held + 1);
         // A receipt from the past, as nearly all are, changes nothing, and so is not worth its signature check.
         if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
             generation = shown.generation() + 1;
