@@ -37,6 +37,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [The send path](send-path.md)
 - [A frame path that allocates nothing, and what a listener weighs](frame-path.md)
 - [What an idle cluster does](idling.md)
+- [Ten thousand rooms on real sockets](ten-thousand-rooms.md)
 - [Bundling](bundling.md)
 - [Encrypting once for many listeners](encrypting-once.md)
 - [Audio on a core that the JVM also wants](sharing-a-core.md)

@@ -45,6 +45,9 @@ A model of the queue alone lost 7 to 11% in the same way, and nothing once the s
 An earlier comparison could not tell the two builds apart: 78 to 92% before, and 79 to 93% after. The cost of one join varied by a quarter between phases of one run, as the host's load changed,
 and our own load generator kept several cores busy collecting a heap that was too small (bed8bac gave it room). Hence each rate twice, and the worker's share of a core as the steadier guide.
 
+With the gentler fall, c754019 completed 3,000, 3,170 and 2,970 a second at the three rates, and 69f3693 in turn with it 3,010, 2,610 and 2,410: 94% of the peak against 80%, and the peak no lower.
+One run of b757ad4 on the shared machine gave only 78%. Its worker took 17% longer over each join in the flood, and had 0.85 of a core against 0.93.
+
 ## A slow server collapsed altogether
 
 The queue of hellos was bounded by count: 384, which is 100 ms for a warm core. On a starved or cold one it is seconds, and a listener gives up after 640 ms of silence.
