@@ -72,10 +72,37 @@ so the gain is not all theirs; the compiler's share of a voice host in the first
 **Sending the line elsewhere** looked like the obvious cure for a tail. But each server learns of its peers' load 200 ms late, so all of them
 sent their lines to the same few, and each bounce cost eight datagrams of the one thing that was short. Waiting one's turn is better.
 
-**What is left** is the third figure. Twenty servers have seats for 160,000, of which 100,000 are held by sessions that have not yet lapsed,
-and each one's tunnel is full at about 2,000 joins a second. The new servers are JVMs started at that moment, and serve from about the third second. At
-least 95% are back in 5 s. Not tried: a class cache for a quicker start, and putting off a newcomer's standby until the rush is over, which would save three of
-its seven round trips and suspend P4 for it meanwhile.
+## Half of the servers replaced
+
+That left the third figure. Twenty servers have seats for 160,000, of which 100,000 are held by sessions that have not yet lapsed, and each one's tunnel is full at
+about 2,000 joins a second. We had blamed those two limits. A cell of four to six servers with the same 5,000 listeners each shows the same tail for a tenth of the price, and there it had four other causes:
+
+| Cause | How it showed | Change |
+|---|---|---|
+| New servers served only from the third second | Their logs | [A quicker start](start-up.md) |
+| A survivor deals about 30,000 turns in such a rush, which was exactly the count that meant a flood | 9.1 s is 4 s and the 5 s that a flood is told to wait | Turns are dealt three times as fast (80a8cb8) |
+| A server that was full before the rush never *saw* a free seat, since each was taken at once, and so also said 5 s | On one machine, 29,673 of 30,000 were back at 5 s and the rest at 8.1 s | A line that moves is no lasting one (4c3d2a8) |
+| Doors go by free seats, so the cold servers collected the whole crowd while the warm ones idled | Counters of each server, in simulation | A server with a line counts as nearly full (5f147d8) |
+
+So "it may simply vary this much", above, was wrong: the 5 s rule had decided several of those rows, and the ideas that they rejected had not had a fair trial. We tried them again in simulation, with
+four servers, a worker that takes 80 to 130 µs for each step of a join, and two cold servers that come after 1.2 to 2 s. Time until the last of 20,000 hears, against the same case without the idea:
+
+| Idea | Without, s | With, s | Verdict |
+|---|---|---|---|
+| A server with a line is offered less | 4.4; with none replaced 2.7 | 4.0; 2.3 | kept; also a fifth fewer refusals |
+| A second turn is cut short | 4.5, 4.5 | 4.4, 4.6 | no gain |
+| Asking a door again after the first long turn | 4.5, 4.5 | 4.9, 4.9 | worse |
+| Turns at 4,000 a second, not 2,500 | 3.65, 4.35 | 3.5, 4.1 | left: 10 to 15% more refusals, which a full tunnel would feel |
+| No turn longer than 0.9 s | 3.65, 4.35 | 3.4, 4.35 | left: 30 to 40% more refusals |
+| Joins may overfill a server by a quarter, for the seats of the departed | 3.65, 4.35 | 3.5, 4.0 | left: `seats` would no longer be a limit |
+
+Putting off a newcomer's standby would save three of its seven round trips. It would also suspend P4 for it, so it was not tried.
+
+On real machines a tenth of the cell took 8.0 s before the last change, void, with every host playing its own server's listeners. The drill steered those to their host's cold replacement, which no door would do, and now leaves them to the doors.
+With both changes, and three more hosts for listeners, it took 4.95 s. Three things changed between those two runs, so they do not say which mattered.
+
+**On one core** a server with 5,000 listeners took only 270 joins a second, since it chose its bundle by its own load and left the handshakes what remained. It now bundles more while it turns joins away (146b16c), and takes 550.
+Such a cell still needs 10 s, which is why [sizing](../docs/sizing.md) asks for four cores.
 
 ## The final's sequence
 

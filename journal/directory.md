@@ -11,7 +11,9 @@ Heartbeats stay out of the log and are answered on arrival, because health repor
 Two more choices came from walking through races on paper, before any code:
 
 - **The voice server picks the generation, from its clock.** If the directory numbered joins as they landed, this would happen whenever a leader dies: a client gives up on server A, joins at B, and A's batch lands last and unseats it.
-  With the time of the join as its generation, the late one loses. It also makes a claim idempotent, so a repeated batch is answered from the state and no replies are stored.
+  With the time of the join as its generation, the late one loses. That time must be when the join *began*. We first read the clock when the token had been checked, and on a full core a hello
+  can wait a second for that: in one drill 62 listeners lost their seats to attempts of their own that they had given up, one for 1.7 s. The handshake's cookie now carries the time of its offer, which the client has seen before it can give up.
+  The first fix still lifted a late join over a seat at the *same* server, which the outside check found. The generation also makes a claim idempotent, so a repeated batch is answered from the state and no replies are stored.
 - **A seat may have two holders.** In a failover the old server and the standby both claim one generation, in either order. With one holder, a paused server that wakes takes the claim back and then releases it, and a live listener is unlisted.
 
 ## Batching

@@ -1,6 +1,6 @@
 # Faults when the servers are nearly full
 
-The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. **It is met at one frame a datagram and missed at three;** the figures are in [docs/performance.md](../docs/performance.md#faults-at-80-of-a-core).
+The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. The figures are in [docs/performance.md](../docs/performance.md#faults-at-80-of-a-core).
 
 The drill needs six servers: with five, the survivors of one death are at 100% by arithmetic. Three servers to a core were tried first, on six cores in all, and both runs were void, with the clients 2.6 and 4.6 s behind.
 We took 80% of capacity to be 80% of the core, as idle time shows it. That is a little harsher, since a core does not hold at 100%. From second to second a core's load varied by 10 points or more.
@@ -37,9 +37,46 @@ Worst gap in ms when a server is paused and when one is lost, one run each. Othe
 Saying it late takes the 120 ms off every failover. But with three frames, the survivors fall behind as they take the seats over, and their own listeners, not told to be patient, ask for cover too:
 139,000 covers against 31,000, and 81,000 datagrams lost at full sockets. A server with one frame gets out of that by packing two; one with three has little left to gain.
 
-So a server says it late while its bundles are under three frames, and early otherwise. Each mode has the rule of one measured column; the drills were not run again on the commit that joins them.
-A server that chooses its own bundle is never busy for lack of CPU below three frames, so this changes only fixed settings.
+So for a while a server said it late below three frames, and early otherwise (571e307), and a lost server cost 250 ms at three.
 
-## What is left
+## Seeing the moment
 
-With three frames a lost server costs about 250 ms and some frames. Two things are untried: bundles of four to six for a server short of CPU, as for a full network; and spreading the claims for seats, which all come half a second after the death.
+Both columns had taken "busy" for one decision. A trace of each server every 100 ms (longest wait of a wave, covers, datagrams read) showed that it stood in for three separate shortages:
+
+| When | What each survivor gets | Cost |
+|---|---|---|
+| The first 60 ms | 1,500 requests for cover | Waves wait 35 to 45 ms, against the 40 that a listener allows. Its own listeners then ask for cover too |
+| From then on | A fifth more listeners | 96% of the core or more, so a lag never drains |
+| After 500 ms | 1,500 claims for seats, and 3,000 handshakes for new standbys | Waves wait up to 90 ms |
+
+Each got its own answer (c095d91):
+
+- **A margin in the promise.** A bundling server over 70% promises its next datagram within 115 ms, not 75. That is 40 ms of patience where "busy" was 120, and it needs nothing new in a client.
+- **A fourth frame, at once.** We had thought that a late server packs more by itself. It does, but only once it is a whole bundle behind, so it stays 60 ms late with its core full.
+  Now one wave that waits 35 ms raises the bundle, and half a second of room lowers it (`Surge`). A wave is also due by the frames that it has waiting, not only by its phase, so a change of size costs no short bundles.
+  This holds for a fixed bundle of three too: dropping frames to keep a setting would help nobody. The drill's mean stays under 3.1.
+- **Lost standbys are replaced at a pace,** a sixth of a server's listeners a second. At first this held newcomers back as well, which would have helped a stampede and left them without P4, so they are exempt.
+
+| UDP, 3 frames, 44,400 listeners; one run each | Paused, lost (ms) | Frames lost |
+|---|---|---|
+| Before | 270, 254 | none in faults; 65,000 skipped in all. Void |
+| Margin and surge | **335**, 170 | 11,669 |
+| And the pace | 175, 170 | none |
+
+In the middle run a second server stood still for about 150 ms just as the first was paused. We did not find why. The pace does not explain it, since a pause of 0.3 s moves no seat.
+On one core the audio thread outranks the JVM's own, and the next run's log had one safepoint that took 36 ms to reach; the machine was also shared.
+
+## What it cost in overload
+
+`OverloadTest` gives four servers a third more than they can send. Saying "busy" only when far behind made it collapse into mutual covers (74% played), so a server also says it from five frames on.
+The test then passed, but by its seed. Share of frames played, over many seeds:
+
+| Rule | Seeds under 95% | Worst |
+|---|---|---|
+| Before all this (bf207f0) | 6 of 36 | 73% |
+| Surge | 7 of 24 | 50% |
+| And a swamped server rations covers, as on a full network (kept) | 8 of 36 | 83% |
+| And a full core raises the bundle before any wave is late (4c3d2a8) | 3 of 36 | 89% |
+
+The last row was a false gain. The test brings its servers to three frames by reporting full load, so under that rule they began the overload at four or five. Begun at three, it gave 7 of 36 and 83%, and it was taken out.
+So about one such overload in five still loses 5 to 17% of ten seconds' frames to covers. A simulated wave there takes 34 ms, forty times a real one, which may be much of the cause.
