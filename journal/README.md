@@ -29,6 +29,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Repeating frames against resending them](last-mile-loss.md)
 - [When asking for help is the overload](overload-at-the-last-hop.md)
 - [A full network must empty again](a-full-network.md)
+- [Faults when the servers are nearly full](faults-near-capacity.md)
 - [Turning nine in ten away must cost almost nothing](a-flood-of-joins.md)
 
 ## Speed
