@@ -48,6 +48,28 @@ ran as `stagecast` with 4 MiB buffers and their priority, a second `install.sh` 
 and a killed node was started again after a second. After a reboot the units started by themselves; we stopped the guests
 before they were ready.
 
+### With the start cache, and a drained node's exit
+
+At 55743cc we did it again with one such guest (systemd 252, two cores) and no drop-in. It was the first of `init`'s two
+hosts: a voice server, a bridge, a broker and the registry. The second host's nodes and the clients ran outside it, at
+full speed. Each step was taken once, unless it says otherwise. The unit and the script needed no change.
+
+| Step | What we saw |
+|---|---|
+| `install.sh` | Status 0 after 152 s, and the units started. But `prepare` failed: the training cluster's registry did not answer `room create` in time |
+| The same, with caches that `prepare` had made in 27 s in a `chroot` of the guest's files | Status 0 after 14 s. All nodes were ready 134 s later. The guest's four ran as `stagecast` with `NoNewPrivs` and a read-only root, and each had `loaded.jsa` mapped |
+| `SIGKILL` to the voice server | Started again 2 s later, and ready after 71 s |
+| Draining it (twice) | It exited with 0, 1 to 2 s after the deadline in the run that we timed, and stayed stopped. `undrain` alone did not start it |
+| `undrain`, then `systemctl start` | With the other server drained, three listeners sat on it, and each heard 1,001 of 1,001 packets |
+| `install.sh` while it was drained and stopped | Started it, and left the other three alone. It was ready, and all three listeners went to the other server |
+| A start with `/var/cache/stagecast` gone | systemd made the folder. The node began a training run inside the unit's sandbox, which bound its ports and wrote its log, and failed at `room create` as before. The node said so and ran on |
+
+So we have seen a cache used under systemd, but none made there. We put both failures down to the emulation, since the
+same files trained well at full speed; that the sandbox lets a training run finish is not shown.
+
+We feared that the runbook's restart, which can come before the drain's deadline, would leave the new process to exit at
+that deadline. It does not: the server outside the guest, restarted 15 s before its deadline, stayed up.
+
 ## The demo's start
 
 Seven JVMs load the same libraries, and on two cores that is nearly all of the wait: a registry member loads 9,300
