@@ -101,6 +101,10 @@ Putting off a newcomer's standby would save three of its seven round trips. It w
 On real machines a tenth of the cell took 8.0 s before the last change, void, with every host playing its own server's listeners. The drill steered those to their host's cold replacement, which no door would do, and now leaves them to the doors.
 With both changes, and three more hosts for listeners, it took 4.95 s. Three things changed between those two runs, so they do not say which mattered.
 
+**The full cell still missed it:** 4.3, 4.4 and 6.8 s at 6608c9a, on 488 cores, with the servers sharing their hosts with listeners. The 5 s tail and the long gaps were gone, and the cell was simply slow throughout.
+The survivors seated 2,900 a second each in the second second, and were full soon after. The new servers' ports opened 1 to 2 s after the event, and then their hosts were 83% busy, with a whole core of that in the compiler.
+The next things to try are the overfill above, and the quick compiler alone for a new server's first seconds. We had machine time for only this one run.
+
 **On one core** a server with 5,000 listeners took only 270 joins a second, since it chose its bundle by its own load and left the handshakes what remained. It now bundles more while it turns joins away (146b16c), and takes 550.
 Such a cell still needs 10 s, which is why [sizing](../docs/sizing.md) asks for four cores.
 

@@ -43,6 +43,7 @@ The alternating runs against `baseline` do not show these gains above the noise 
 
 **The peer's listeners matter.** Our first figures for Mumble came from a C load generator with connected sockets, for which the kernel skips a route look-up. With it Mumble cost 8.68 µs on loopback and 10.03 on veth; with the benchmark's own
 listeners, 7.9 to 9.4 and 9.1 to 11.3. Any difference is inside the noise, but the comparison can now be repeated from this repository.
+**So does the day.** Three rounds at 52adff2 gave 1.12, 1.16 and 1.00 times the loop's cost, and for AF_XDP 1.56 to 1.98 and 4.19 to 6.05 times as cheap as Mumble; one at c0c2d14 gave 1.17, 1.67 and 3.82.
 **So does the load.** One round with 75,000 datagrams a second for everybody gave 1.19 times the loop's cost, and 1.07, 2.91, 1.72 and 4.48 times as cheap as Mumble (UDP 1 and 3, AF_XDP 1 and 3; send-only 2.93).
 There Mumble was up to 0.8 full and we were about half idle, so the published rounds give each server about three quarters of a core.
 
