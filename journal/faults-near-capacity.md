@@ -1,6 +1,6 @@
 # Faults when the servers are nearly full
 
-The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. The figures are in [docs/performance.md](../docs/performance.md#faults-at-80-of-a-core).
+The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. **It is met at one frame a datagram. At three it is met at about 70% of a core, and not shown at 80%.** The figures are in [docs/performance.md](../docs/performance.md#faults-at-80-of-a-core).
 
 The drill needs six servers: with five, the survivors of one death are at 100% by arithmetic. Three servers to a core were tried first, on six cores in all, and both runs were void, with the clients 2.6 and 4.6 s behind.
 We took 80% of capacity to be 80% of the core, as idle time shows it. That is a little harsher, since a core does not hold at 100%. From second to second a core's load varied by 10 points or more.
@@ -65,6 +65,17 @@ Each got its own answer (c095d91):
 
 In the middle run a second server stood still for about 150 ms just as the first was paused. We did not find why. The pace does not explain it, since a pause of 0.3 s moves no seat.
 On one core the audio thread outranks the JVM's own, and the next run's log had one safepoint that took 36 ms to reach; the machine was also shared.
+
+## Trying to reach 80%
+
+The passes were at 69 to 76% of a core, since the host had grown quicker than when the scenarios were sized. We enlarged them by 11 and 16%, just as the host grew slower: 87 to 89%, with the surge on for a third of the time, which is past capacity.
+One of those four runs failed at 211 ms, and three were void. We put the sizes back. The host then withheld up to 126 core-seconds a run, and ten runs in a row were void, with the clients 0.3 to 4.4 s behind.
+A void run gives no verdict, but those at 81 to 86% with the least lag had gaps of 210 to 238 ms, so **we do not expect the present code to hold 200 ms there with any margin.**
+
+The worst gaps that we looked at there came 0.8 to 1.5 s after the loss, when the seats are claimed, and not in the failover itself. The trace showed waves waiting up to 90 ms then, before standbys were paced. Spreading the claims is still untried.
+Load is also a poor ruler: it barely changes between 22,000 and 49,000 listeners, probably because a sender pays to wake an idle receiver's core. A drill should find the capacity first, and then size itself.
+
+On a second machine, with AF_XDP at 70 to 73%, the two builds took turns. bf207f0 gave 204 ms with 4,647 frames lost, one void run and one that timed out; 6608c9a gave 258, 142 and 131 ms, the first with 6,175 lost while its host withheld cores.
 
 ## What it cost in overload
 
