@@ -68,11 +68,11 @@ On one core the audio thread outranks the JVM's own, and the next run's log had 
 
 ## Trying to reach 80%
 
-The passes were at 69 to 76% of a core, since the host had grown quicker than when the scenarios were sized. We enlarged them by 11 and 16%, just as the host grew slower: 87 to 89%, with the surge on for a third of the time, which is past capacity.
+The passes were at 69 to 76% of a core, since the host had grown quicker than when the scenarios were sized. We enlarged them by 11 and 16%, just as the host grew slower: 87 to 89%, at a mean of 3.4 frames a datagram, which is past capacity.
 One of those four runs failed at 211 ms, and three were void. We put the sizes back. The host then withheld up to 126 core-seconds a run, and ten runs in a row were void, with the clients 0.3 to 4.4 s behind.
 A void run gives no verdict, but those at 81 to 86% with the least lag had gaps of 210 to 238 ms, so **we do not expect the present code to hold 200 ms there with any margin.**
 
-The worst gaps that we looked at there came 0.8 to 1.5 s after the loss, when the seats are claimed, and not in the failover itself. The trace showed waves waiting up to 90 ms then, before standbys were paced. Spreading the claims is still untried.
+Several of the worst gaps came 0.8 to 1.5 s after the loss, when the seats are claimed, and not in the failover itself. The trace showed waves waiting up to 90 ms then, before standbys were paced. Spreading the claims is still untried.
 Load is also a poor ruler: it barely changes between 22,000 and 49,000 listeners, probably because a sender pays to wake an idle receiver's core. A drill should find the capacity first, and then size itself.
 
 On a second machine, with AF_XDP at 70 to 73%, the two builds took turns. bf207f0 gave 204 ms with 4,647 frames lost, one void run and one that timed out; 6608c9a gave 258, 142 and 131 ms, the first with 6,175 lost while its host withheld cores.
