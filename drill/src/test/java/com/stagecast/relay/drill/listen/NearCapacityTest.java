@@ -67,13 +67,6 @@ class NearCapacityTest {
         for (int n = 0; n < servers * LISTENERS_EACH; n++) {
             show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 4 + n % 17);
         }
-        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(1));
-        show.run(3500);
-        List<Core> cores = show.cluster.nodes(Role.VOICE).stream()
-                .map(server -> new Core(show, server, COST_NS))
-                .toList();
-        show.run(1000);
-        show.phones.forEach(Phone::startCounting);
-        return cores;
+        return show.slowCoresAfter(3500, COST_NS);
     }
 }

@@ -3,7 +3,6 @@ package com.stagecast.relay.drill.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
@@ -115,14 +114,7 @@ class OverloadTest {
         for (int n = 0; n < servers * LISTENERS_EACH * 9 / 10; n++) {
             show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
         }
-        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(1));
-        show.run(3000);
-        List<Core> cores = show.cluster.nodes(Role.VOICE).stream()
-                .map(server -> new Core(show, server, COST_NS))
-                .toList();
-        show.run(1000);
-        show.phones.forEach(Phone::startCounting);
-        return cores;
+        return show.slowCoresAfter(3000, COST_NS);
     }
 
     private static Show behindABottleneck(double shareOfNeed) {

@@ -136,6 +136,18 @@ final class Show {
         return crowd;
     }
 
+    /** Lets the crowd join servers that report a full load, puts those on slow cores, and starts the figures afresh. */
+    List<Core> slowCoresAfter(long joinMs, long audioCostNs) {
+        cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(1));
+        run(joinMs);
+        List<Core> slow = cluster.nodes(Role.VOICE).stream()
+                .map(server -> new Core(this, server, audioCostNs))
+                .toList();
+        run(1000);
+        phones.forEach(Phone::startCounting);
+        return slow;
+    }
+
     String cell(int index) {
         return cluster.nodes(Role.VOICE).stream()
                 .map(node -> node.node().cell())

@@ -18,7 +18,7 @@ final class Broadcast {
     private static final long USUAL_FRAME_NS = 20 * Timing.MS;
     private static final long LONGEST_FRAME_NS = 120 * Timing.MS;
 
-    /** Every size of bundle that a server chooses divides this. A fixed size of five is staggered less evenly. */
+    /** Every size of bundle divides this but five, which is staggered less evenly. */
     private static final int PHASES = 12;
 
     /** How late a frame may come from upstream before a beacon goes in its place. */
