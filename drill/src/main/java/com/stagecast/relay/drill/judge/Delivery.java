@@ -62,9 +62,11 @@ final class Delivery {
 
     private void judgeCost() {
         long deliveries =
-                tally.cells.values().stream().mapToLong(cell -> cell.deliveries).sum();
+                tally.cells.values().stream().mapToLong(CellTally::deliveries).sum();
         tally.counts.put(Key.DELIVERIES, deliveries);
-        ratio(Key.FRAMES_PER_DATAGRAM, deliveries, tally.get(Sum.AUDIO_DATAGRAMS));
+        long datagrams =
+                tally.cells.values().stream().mapToLong(CellTally::datagrams).sum();
+        ratio(Key.FRAMES_PER_DATAGRAM, deliveries, datagrams);
         if (evidence.counters.containsKey(CROSSINGS)) {
             ratio(Key.CROSSINGS_PER_FRAME_PER_CELL, evidence.counters.get(CROSSINGS), framesWantedByCells());
         }

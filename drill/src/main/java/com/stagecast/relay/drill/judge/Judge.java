@@ -136,7 +136,7 @@ public final class Judge {
 
     private Map<String, Double> detailOf(String name, CellTally cell) {
         Map<String, Double> detail = new LinkedHashMap<>();
-        detail.put(Key.DELIVERIES.word(), (double) cell.deliveries);
+        detail.put(Key.DELIVERIES.word(), (double) cell.deliveries());
         long played = cell.latency.getTotalCount();
         if (played > 0) {
             detail.put("latency_p50_ms", Delivery.latencyMs(evidence, cell, 50));

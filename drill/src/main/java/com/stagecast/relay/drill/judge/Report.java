@@ -41,6 +41,7 @@ public record Report(
             double atS,
             long seated,
             Map<String, Double> latencyP99Ms,
+            Map<String, Double> framesPerDatagram,
             Map<String, Double> gapMs,
             Map<String, Double> lossyGapMs,
             Map<String, Double> rejoinS) {}

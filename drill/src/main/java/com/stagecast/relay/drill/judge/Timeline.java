@@ -18,11 +18,20 @@ final class Timeline {
             long endNs = Math.min(evidence.scenario.runNs(), (index + 1) * programme.periodNs());
             long seated = evidence.tally.seated.getOrDefault(index, 0L);
             moments.add(new Report.Moment(
-                    endNs / 1e9, seated, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>()));
+                    endNs / 1e9,
+                    seated,
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>()));
         }
         evidence.tally.cells.forEach((name, cell) -> cell.periods.forEach((index, period) -> {
             if (period.latency.getTotalCount() > 0) {
                 moments.get(index).latencyP99Ms().put(name, Histograms.millisAt(period.latency, 99));
+            }
+            if (period.frames > 0 && period.datagrams > 0) {
+                moments.get(index).framesPerDatagram().put(name, (double) period.frames / period.datagrams);
             }
         }));
         for (Period.Gap gap : silences.gaps) {

@@ -57,7 +57,7 @@ final class SoundCheck {
     }
 
     private static void carryOver(Tally seen, Stage stage, Stage show) {
-        seen.cells.values().forEach(cell -> show.tally.add(Tally.Sum.SOUND_CHECK_FRAMES, cell.deliveries));
+        seen.cells.values().forEach(cell -> show.tally.add(Tally.Sum.SOUND_CHECK_FRAMES, cell.deliveries()));
         for (Key key : NEVER_EXCUSED) {
             seen.examples.getOrDefault(key, List.of()).stream().findFirst().ifPresent(first -> {
                 long atNs = show.fromRig(stage.toRig(first.atNs()));

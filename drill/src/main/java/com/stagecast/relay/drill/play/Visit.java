@@ -39,7 +39,6 @@ final class Visit implements ListenerEvents {
     private @Nullable Seating seating;
     private Audit.@Nullable Subject subject;
     private long answeredNs;
-    private long datagrams;
     private boolean judging = true;
     private boolean refused;
     private boolean reconnecting;
@@ -132,7 +131,6 @@ final class Visit implements ListenerEvents {
         checkAnswered(nowNs);
         judging = false;
         ear.close(nowNs);
-        tally.add(Tally.Sum.AUDIO_DATAGRAMS, datagrams);
         if (ear.hasHeard() && !troubled && !changedCell) {
             tally.measure(Key.CONCEALED_MS, playout.concealedNs() / 1e6, nowNs, ear.who());
             tally.measure(Key.PLAYOUT_DELAY_MS, playout.delayNs() / 1e6, nowNs, ear.who());
@@ -331,8 +329,9 @@ final class Visit implements ListenerEvents {
                 tally.measure(Key.STALE_SEND_S, (nowNs - addressLeftNs) / 1e9, nowNs, ear.who());
                 return;
             }
-            datagrams++;
-            ear.excuses().onAudioDatagram();
+            if (judging) {
+                ear.onAudioDatagram(stage.fromRig(atNs));
+            }
             if (!counted && seating != null) {
                 counted = true;
                 place.onAudioFrom(seating.server());

@@ -12,11 +12,18 @@ public final class CellTally {
     /** Frames that were missed on clean links and outside faults. */
     public long missed;
 
-    public long deliveries;
     public final SortedMap<Integer, Period> periods = new TreeMap<>();
 
     private transient int currentIndex = -1;
     private transient Period current = new Period();
+
+    public long deliveries() {
+        return periods.values().stream().mapToLong(period -> period.frames).sum();
+    }
+
+    public long datagrams() {
+        return periods.values().stream().mapToLong(period -> period.datagrams).sum();
+    }
 
     Period period(int index) {
         if (index != currentIndex) {
@@ -29,7 +36,6 @@ public final class CellTally {
     void add(CellTally other) {
         latency.add(other.latency);
         missed += other.missed;
-        deliveries += other.deliveries;
         other.periods.forEach((index, period) -> period(index).add(period));
     }
 }

@@ -90,15 +90,20 @@ public final class Ear {
         }
     }
 
+    public void onAudioDatagram(long nowNs) {
+        cell.period(programme.periodAt(nowNs)).datagrams++;
+        excuses.onAudioDatagram();
+    }
+
     public void onFrame(Frame frame, long nowNs) {
-        cell.deliveries++;
+        int period = programme.periodAt(nowNs);
+        cell.period(period).frames++;
         int slot = check.check(frame, nowNs, who);
         if (slot == FrameCheck.REJECTED || frame.payload().length == Stamp.DTX_BYTES) {
             return;
         }
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
-        int period = programme.periodAt(nowNs);
         if (!hasHeard()) {
             endFirstWait(nowNs, true);
         } else if (owed > lastOwed) {

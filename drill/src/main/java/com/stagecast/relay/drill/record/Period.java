@@ -8,6 +8,11 @@ public final class Period {
     /** From capture to play, on clean links. */
     public final Histogram latency = Histograms.withDigits(1);
 
+    public long frames;
+
+    /** Beacons included. */
+    public long datagrams;
+
     /** Frames that listeners on clean links missed in a fault, in the gaps that ended here. */
     public long missedInFaults;
 
@@ -39,6 +44,8 @@ public final class Period {
 
     void add(Period other) {
         latency.add(other.latency);
+        frames += other.frames;
+        datagrams += other.datagrams;
         missedInFaults += other.missedInFaults;
         add(other.cleanGap);
         add(other.lossyGap);

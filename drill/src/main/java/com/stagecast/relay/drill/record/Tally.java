@@ -52,7 +52,6 @@ public final class Tally {
 
     /** Totals from which report values are worked out. */
     public enum Sum {
-        AUDIO_DATAGRAMS,
         LOSSY_PLAYED,
         LOSSY_MISSED,
         /** Frames in the datagrams that lossy links lost. */

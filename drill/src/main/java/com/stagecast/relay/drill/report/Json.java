@@ -65,6 +65,7 @@ final class Json {
         put(json, "at_s", moment.atS());
         json.put("seated", moment.seated());
         putAll(json.putObject(Key.LATENCY_P99_MS.word()), moment.latencyP99Ms());
+        putAll(json.putObject(Key.FRAMES_PER_DATAGRAM.word()), moment.framesPerDatagram());
         putAll(json.putObject("gap_ms_on_clean_links"), moment.gapMs());
         putAll(json.putObject("gap_ms_on_lossy_links"), moment.lossyGapMs());
         putAll(json.putObject(Key.REJOIN_S.word()), moment.rejoinS());

@@ -39,6 +39,7 @@ final class Page {
         page.chart("Longest gap of any listener on a lossy link, ms", cells, Report.Moment::lossyGapMs, Key.GAP_MS);
         page.chart("Longest time to hear again after a cell failed, s", cells, Report.Moment::rejoinS, Key.REJOIN_S);
         page.chart("Capture to play at p99, ms", cells, Report.Moment::latencyP99Ms, Key.LATENCY_P99_MS);
+        page.chart("Frames in a datagram", cells, Report.Moment::framesPerDatagram, Key.FRAMES_PER_DATAGRAM);
         page.chart("Listeners seated", List.of("all"), at -> Map.of("all", (double) at.seated()), Key.LISTENERS_PEAK);
         page.tables();
         return page.html.append("</html>\n").toString();
