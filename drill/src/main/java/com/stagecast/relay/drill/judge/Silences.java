@@ -89,7 +89,8 @@ final class Silences {
             }
         }
         if (missedInFaults > 0) {
-            String losers = "listeners in " + cell + " missed " + missedInFaults + " frames; " + what;
+            String losers =
+                    "listeners in " + cell + " missed " + missedInFaults + " frames; the longest gap then: " + what;
             tally.count(Key.FRAMES_LOST_IN_FAULTS, missedInFaults, gap.toNs(), losers);
             near.ifPresent(id -> ofIncident(id).count(Key.FRAMES_LOST_IN_FAULTS, missedInFaults, gap.toNs(), losers));
         }

@@ -12,6 +12,7 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,31 @@ class FailoverTest {
 
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
         assertThat(show.mostMissed()).isZero();
+    }
+
+    @Test
+    void aStandbyThatWakesFromAPauseTakesItForNoSilence() {
+        Show show = new Show(1, 2, 1);
+        Phone phone = show.seat(1, 20).getFirst();
+        SimNode standby = show.cluster.node(phone.machine.standby());
+        AtomicInteger audio = new AtomicInteger();
+        show.loses = (from, to, datagram) -> {
+            boolean toPhone = from.equals(standby.process().address()) && to.equals(phone.process.address());
+            audio.addAndGet(toPhone && datagram[0] == Datagram.AUDIO ? 1 : 0);
+            return false;
+        };
+
+        show.cluster.fleet().pause(standby.node());
+        show.run(300);
+        show.cluster.fleet().resume(standby.node());
+        show.run(1000);
+        assertThat(audio).hasValue(0);
+
+        show.talking = false;
+        show.run(300);
+        show.talking = true;
+        show.run(1000);
+        assertThat(audio).hasValue(1);
     }
 
     @Test

@@ -9,6 +9,8 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers that each use four fifths of a slow {@link Core} at three frames a datagram. */
 class NearCapacityTest {
@@ -26,6 +28,22 @@ class NearCapacityTest {
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
         assertThat(show.mostMissed()).isZero();
         assertThat(show.phones).allMatch(phone -> phone.machine.standby() != null);
+    }
+
+    /** It wakes to a full socket, and sends old frames for some time before it has new ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 125})
+    void aPausedServerCostsUnder200MsAndNoFrame(int percentOfTheLoad) {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 4);
+        List<Core> cores = fill(show, 6);
+        cores.forEach(core -> core.audioCostNs = COST_NS * percentOfTheLoad / 100);
+        show.run(500);
+
+        cores.getFirst().work(300 * Timing.MS);
+        show.run(2000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+        assertThat(show.mostMissed()).isZero();
     }
 
     @Test

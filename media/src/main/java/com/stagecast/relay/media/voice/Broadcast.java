@@ -58,6 +58,10 @@ final class Broadcast {
     private long heldNs;
     private boolean feedAlive;
     private boolean feedHeard;
+
+    /** Set by a tick, so that a server that wakes from a pause to a socket full of frames sees no silence in it. */
+    private boolean onGuard = true;
+
     private long feedSuspectUntilNs;
 
     Broadcast(FanOut fanOut, Bundling bundling, Random random) {
@@ -102,7 +106,8 @@ final class Broadcast {
     }
 
     void onFrame(FrameBuffer frame, long nowNs) {
-        boolean onset = nowNs - frameDueNs >= ONSET_AFTER_NS;
+        boolean onset = onGuard;
+        onGuard = false;
         frameNs = Math.clamp(frame.durationUs() * 1000L, USUAL_FRAME_NS, LONGEST_FRAME_NS);
         frameDueNs = nowNs + frameNs;
         feedAlive = true;
@@ -133,6 +138,7 @@ final class Broadcast {
     long onTick(boolean isFeedHeard, long nowNs) {
         feedSuspectUntilNs = feedHeard && !isFeedHeard ? nowNs + FEED_SUSPECT_NS : feedSuspectUntilNs;
         feedHeard = isFeedHeard;
+        onGuard |= nowNs + FEED_CHECK_NS - frameDueNs >= ONSET_AFTER_NS;
         boolean isFeedAlive = isFeedHeard && (nowNs >= feedSuspectUntilNs || nowNs < frameDueNs + GRACE_NS);
         boolean news = isFeedAlive != feedAlive;
         feedAlive = isFeedAlive;

@@ -144,7 +144,7 @@ final class Failover {
             leaksExcusedUntilNs = nowNs + EXCUSE_LEAKS_NS;
         }
         boolean wantsCover = moving || (standby != null && isLeaking(server, nowNs));
-        if (server != null && standby != null && !wantsCover && isNoBetter(standby, server)) {
+        if (server != null && standby != null && !wantsCover && isNoBetter(standby, server, nowNs)) {
             rest(standby, nowNs);
             patientUntilNs = nowNs + PATIENT_FOR_NS;
         }
@@ -168,28 +168,35 @@ final class Failover {
             return standby == null || !standby.hasSaidHello() ? Long.MAX_VALUE : cover(server, standby, nowNs);
         }
         soundAgainNs = soundAgainNs == 0 ? nowNs : soundAgainNs;
-        if (inDoubt && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
+        boolean mayRest = inDoubt && (standby == null || hasCaughtUp(server, standby, nowNs));
+        if (mayRest && nowNs - soundAgainNs >= TRUST_AGAIN_AFTER_NS) {
             // One needless cover is the price of a short gap. Several in a row mean that everything is a little late.
             boolean needlessAgain = nowNs - restedNs < PATIENT_FOR_NS && nowNs - newAddressNs > PATIENT_FOR_NS;
             patientUntilNs = needlessAgain ? nowNs + PATIENT_FOR_NS : patientUntilNs;
             rest(standby, nowNs);
         }
         long dueNs = Math.min(server.promisedByNs(), owedByNs(server));
-        return inDoubt ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
+        return inDoubt && mayRest ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
+    }
+
+    /** A server that wakes from a pause keeps its promises with old frames, and skips others, until it has read its socket. */
+    private static boolean hasCaughtUp(Line server, Line standby, long nowNs) {
+        boolean onlyStandbyIsWhole = server.skips() && standby.isPlaying(nowNs) && !standby.skips();
+        return !standby.newest.isAfter(server.newest) && !onlyStandbyIsWhole;
     }
 
     /**
      * Whether a server that has sent again since it fell into doubt is as good as its standby. Then the trouble is loss
      * on the way, or a shortage in the cell or on this device, and two streams would make it worse.
      */
-    private boolean isNoBetter(Line standby, Line server) {
+    private boolean isNoBetter(Line standby, Line server, long nowNs) {
         if (!inDoubt || server.audioNs() <= doubtedNs) {
             return false;
         }
         boolean standbyAnswered = standby.audioNs() > doubtedNs;
-        boolean wasLoss = server.missedNs() > doubtedNs && !standby.newest.isAfter(server.newest);
+        boolean recovered = failedSinceNs == 0 && hasCaughtUp(server, standby, nowNs);
         return (standbyAnswered && standby.isLate())
-                || (failedSinceNs == 0 && (wasLoss || (standbyAnswered && standby.isBusy())));
+                || (recovered && (server.missedNs() > doubtedNs || (standbyAnswered && standby.isBusy())));
     }
 
     /** On a lossy link, one missing bundle is no reason to ask for a second stream. */
@@ -234,7 +241,8 @@ final class Failover {
             doubtedNs = nowNs;
             coverAfresh();
         }
-        if (server != null && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
+        boolean covered = standby != null && standby.isPlaying(nowNs) && standby.isSound(nowNs);
+        if (server != null && !covered && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
             // A ping finds out whether our address has changed or our seat has ended. But a server that is merely
             // late must not get thousands of them, and a standby notices a new address just as well.
             long waitNs = standby == null || standby.keys() == null ? PING_ALONE_AFTER_NS : PING_AFTER_NS;

@@ -96,8 +96,12 @@ final class Gate {
         return nowNs < repeatsUntilNs;
     }
 
-    /** Takes an audio datagram whose type and session have been read. {@link #next} gives its frames. */
-    void onAudio(Line from, AudioKeys keys, Reader datagram, long nowNs) {
+    /**
+     * Takes an audio datagram whose type and session have been read. {@link #next} gives its frames.
+     *
+     * @param otherByNs when another server that is playing has promised its next datagram, or 0
+     */
+    void onAudio(Line from, AudioKeys keys, Reader datagram, long otherByNs, long nowNs) {
         AudioCipher cipher = CIPHER.get();
         Reader body = cipher.open(keys, datagram);
         if (body == null) {
@@ -121,7 +125,7 @@ final class Gate {
         }
         if (body.remaining() > 0) {
             datagrams++;
-            inTime = offerAll(from, head, missedOne, body, nowNs);
+            inTime = offerAll(from, head, missedOne, body, otherByNs, nowNs);
         } else if (inTime && head.previous().isAfter(from.newest)) {
             from.newest = head.previous();
             announced = missedOne ? head.previous() : announced;
@@ -207,7 +211,7 @@ final class Gate {
     }
 
     /** Says whether the last of the frames was in time. */
-    private boolean offerAll(Line from, AudioHead head, boolean missedOne, Reader body, long nowNs) {
+    private boolean offerAll(Line from, AudioHead head, boolean missedOne, Reader body, long otherByNs, long nowNs) {
         Mark previous = head.previous();
         boolean inTime = false;
         while (body.remaining() > 0) {
@@ -219,6 +223,11 @@ final class Gate {
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
                 long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
+                if (previous.equals(Mark.NONE) && otherByNs > nowNs) {
+                    previous = Mark.before(frame); // what this server has skipped, the other is about to send
+                    waitNs = 0;
+                }
+                waitNs = Math.max(waitNs, Math.min(leftNs, otherByNs - nowNs));
                 Sequencer.Verdict verdict =
                         sequencer.offer(frame, previous, nowNs + Math.min(waitNs, patienceNs(frame)));
                 repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;

@@ -104,6 +104,7 @@ final class Line {
     private boolean hasSounded;
     private boolean busy;
     private boolean late;
+    private boolean skips;
 
     /** Dials a voice server of the cluster: the named one, or whichever has the address if the name is empty. */
     Line(Env env, Jam jam, Trust trust, Address address, String server, Dialer.Greeting greeting) {
@@ -246,6 +247,11 @@ final class Line {
         return late;
     }
 
+    /** Whether that datagram gave up on the frames before its own. */
+    boolean skips() {
+        return skips;
+    }
+
     long promisedByNs() {
         return promisedByNs;
     }
@@ -333,6 +339,7 @@ final class Line {
         promising = head.nextMs() > 0;
         busy = head.busy();
         late = !inTime;
+        skips = head.previous().equals(Mark.NONE);
         if (inTime) {
             soundSinceNs = isSound(nowNs) ? soundSinceNs : nowNs;
             hasSounded = true;

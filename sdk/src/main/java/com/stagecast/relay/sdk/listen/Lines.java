@@ -53,6 +53,12 @@ final class Lines {
         return former != null && former.id == session ? former : null;
     }
 
+    /** When the server or the standby, whichever this line is not, is next to play. 0 if it is not playing. */
+    long promisedByAnotherNs(Line line, long nowNs) {
+        Line other = line == server ? standby : server;
+        return other != null && other.isPlaying(nowNs) && other.isSound(nowNs) ? other.promisedByNs() : 0;
+    }
+
     /** Makes a line the server. The listener has no standby until that names one. */
     void sit(Line line, long nowNs) {
         if (server != null) {

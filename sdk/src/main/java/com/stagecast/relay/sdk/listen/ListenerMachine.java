@@ -147,7 +147,7 @@ public final class ListenerMachine implements Machine {
             return; // its frames' age cannot be told yet, and they will be asked for again
         }
         long nowNs = env.nowNs();
-        gate.onAudio(line, keys, in, nowNs);
+        gate.onAudio(line, keys, in, lines.promisedByAnotherNs(line, nowNs), nowNs);
         Line server = lines.server();
         if (server != null && line == lines.standby()) {
             failover.onShownByStandby(line.newest, server, line, nowNs);
