@@ -38,6 +38,7 @@ public final class Registry implements Machine, Operations {
     private final ReplicatedLog log;
     private final Proposer proposer;
     private final Calls calls;
+    private final Enrolment enrolment;
     private final Leases leases;
     private final Voters voters;
     private final Barrier barrier;
@@ -65,6 +66,7 @@ public final class Registry implements Machine, Operations {
         preflight = new Preflight(env, mesh.catalog(), brokers, proposer);
         warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
         calls = new Calls(env, state, voters, this::offer);
+        enrolment = new Enrolment(context, mesh, calls, this);
         survey = new CellSurvey(env, mesh);
         diagnoses = new Diagnoses(env, mesh, survey);
         reads = new Reads(
@@ -116,6 +118,7 @@ public final class Registry implements Machine, Operations {
         long now = env.nowNs();
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
+        next = Math.min(next, enrolment.onTick(now, leading));
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
         next = Math.min(next, diagnoses.onTick(now));
         if (leading) {

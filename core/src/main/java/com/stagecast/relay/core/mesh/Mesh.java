@@ -262,12 +262,20 @@ public final class Mesh implements Machine {
                 .set(links.values().stream().filter(Link::isUp).count());
     }
 
-    /** A catalog from before a cell was added names nobody who could bring a newer one. Then the seeds still count. */
+    /**
+     * A catalog from before a cell was added, or from a backup of a registry with wholly other members, names nobody who
+     * could bring a newer one. Then the seeds still count.
+     */
     private Map<String, Node> knownNodes() {
         Map<String, Node> known = new LinkedHashMap<>();
         catalog().nodes().forEach(node -> known.put(node.name(), node));
         if (role != Role.REGISTRY && known.values().stream().noneMatch(this::isCatalogSource)) {
             context.seeds().forEach(seed -> known.putIfAbsent(seed.name(), seed));
+        }
+        List<Node> members =
+                context.seeds().stream().filter(seed -> seed.has(Role.REGISTRY)).toList();
+        if (members.stream().noneMatch(member -> known.containsKey(member.name()))) {
+            members.forEach(member -> known.put(member.name(), member));
         }
         return known;
     }

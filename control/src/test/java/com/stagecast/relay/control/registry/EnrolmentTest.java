@@ -1,0 +1,172 @@
+package com.stagecast.relay.control.registry;
+
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.FirstCatalog;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A registry whose group and catalog name different members, and a broker's mesh that dials them. */
+class EnrolmentTest {
+    private static final Node BROKER = node("broker", 9, Role.BROKER);
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final Map<String, Member> group = new LinkedHashMap<>();
+    private final Map<String, Registry> registries = new LinkedHashMap<>();
+    private String leader = "core-1";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"core-1", "core-4"})
+    void aMemberThatIsNewerThanTheBackupAddsItselfWhoeverLeads(String leads) {
+        leader = leads;
+        start(file(1, 2, 4), file(1, 2, 3));
+        Mesh broker = startBroker(file(1, 2, 4));
+        world.runFor(5 * SECOND);
+
+        assertThat(dialled(broker)).containsExactlyInAnyOrder("core-1", "core-2", "core-4");
+    }
+
+    @Test
+    void aBrokerThatTookABackupOfWhollyOtherMembersStillHearsOfThePresentOnes() {
+        leader = "";
+        start(file(4, 5, 6), file(1, 2, 3));
+        Mesh broker = startBroker(file(4, 5, 6));
+        world.runFor(15 * SECOND);
+        leader = "core-4";
+        world.runFor(10 * SECOND);
+
+        assertThat(dialled(broker)).containsExactlyInAnyOrder("core-4", "core-5", "core-6");
+    }
+
+    @Test
+    void aMemberThatIsOutOfTheGroupStaysOut() {
+        start(file(1, 2, 3, 4), file(1, 2, 3));
+        group.remove("core-4");
+        world.runFor(10 * SECOND);
+
+        assertThat(listed()).containsExactly("core-1", "core-2", "core-3");
+    }
+
+    @Test
+    void aMemberThatIsRemovedFromTheCatalogAloneComesBackOnlyToLead() {
+        start(file(1, 2, 3, 4), file(1, 2, 3, 4));
+        commit(new Command.Call(1, new UUID(1, 1), 1, new Write.RemoveNode("core-3")));
+        world.runFor(10 * SECOND);
+        assertThat(listed()).doesNotContain("core-3");
+
+        leader = "core-3";
+        world.runFor(2 * SECOND);
+        assertThat(listed()).contains("core-3");
+    }
+
+    private void start(List<Node> file, List<Node> backup) {
+        byte[] seed = Command.toLogEntry(List.of(new Command.Seed(FirstCatalog.of(backup))));
+        for (Node node : file.stream().filter(each -> each.has(Role.REGISTRY)).toList()) {
+            NodeContext context = context(node, file);
+            Registry registry = new Registry(context, state -> {
+                Member member = new Member(node.name(), context.env(), state);
+                group.put(node.name(), member);
+                member.env.post(() -> state.apply(seed));
+                return member;
+            });
+            registries.put(node.name(), ((SimProcess) context.env()).run(registry));
+        }
+    }
+
+    private Mesh startBroker(List<Node> file) {
+        NodeContext context = context(BROKER, file);
+        return ((SimProcess) context.env()).run(new Mesh(context, Role.BROKER));
+    }
+
+    private void commit(Command command) {
+        commit(Command.toLogEntry(List.of(command)));
+    }
+
+    private void commit(byte[] entry) {
+        group.values().forEach(member -> member.env.post(() -> member.state.apply(entry)));
+    }
+
+    private List<String> listed() {
+        return Objects.requireNonNull(registries.get("core-1")).catalog().nodes(Role.REGISTRY).stream()
+                .map(Node::name)
+                .toList();
+    }
+
+    private static List<String> dialled(Mesh broker) {
+        return broker.links(Role.REGISTRY).stream()
+                .filter(Link::isUp)
+                .map(Link::node)
+                .toList();
+    }
+
+    private NodeContext context(Node node, List<Node> file) {
+        Env env = world.spawn(node.addressOf(node.roles().getFirst()));
+        return new NodeContext(env, node, new Keyring(Provision.of(clusterKey, node)), file, (_, _) -> null);
+    }
+
+    private static List<Node> file(int... members) {
+        List<Node> nodes = new ArrayList<>(List.of(BROKER));
+        IntStream.of(members).forEach(number -> nodes.add(node("core-" + number, number, Role.REGISTRY)));
+        return nodes;
+    }
+
+    private static Node node(String name, int host, Role role) {
+        return new Node(name, List.of(role), "", Lane.A, false, "", name, Address.ipv4(host, 7000), 0, 0);
+    }
+
+    private final class Member implements ReplicatedLog {
+        final String name;
+        final Env env;
+        final ReplicatedState state;
+
+        Member(String name, Env env, ReplicatedState state) {
+            this.name = name;
+            this.env = env;
+            this.state = state;
+        }
+
+        @Override
+        public void submit(byte[] command, Consumer<Outcome> done) {
+            commit(command);
+            env.post(() -> done.accept(new Outcome.Applied(new byte[0])));
+        }
+
+        @Override
+        public boolean isLeader() {
+            return name.equals(leader);
+        }
+
+        @Override
+        public String leader() {
+            return leader;
+        }
+    }
+}
