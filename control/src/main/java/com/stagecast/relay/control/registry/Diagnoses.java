@@ -157,10 +157,16 @@ final class Diagnoses {
         }
         var removed = catalog.removedParticipant(room.id(), found.participant());
         String detail;
-        if (removed != null) {
-            detail = "Removed at " + Instant.ofEpochMilli(removed.atMs()) + ". Only a newer token admits them.";
+        // A generation is the time of its join in microseconds, by the cell's clock. The cell forgets it after a
+        // minute.
+        if (removed != null && found.generation() / 1000 <= removed.atMs()) {
+            detail = "Removed at " + Instant.ofEpochMilli(removed.atMs()) + ". Only a newer token admits them."
+                    + (found.cell().isEmpty() ? " With one, they may have come and gone since." : "");
         } else if (!found.cell().isEmpty()) {
-            detail = "Was seated in " + found.cell() + ", and has left or lost the connection.";
+            detail = "Was seated in " + found.cell() + ", and has left or lost the connection."
+                    + (removed == null
+                            ? ""
+                            : " Their tokens from before " + Instant.ofEpochMilli(removed.atMs()) + " are void.");
         } else if (!found.silentCells().isEmpty()) {
             detail = "Not in any cell that answers. These do not: " + String.join(", ", found.silentCells()) + ".";
         } else {

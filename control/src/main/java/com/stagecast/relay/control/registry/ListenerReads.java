@@ -24,6 +24,9 @@ final class ListenerReads {
             Comparator.<Read.Listener, Boolean>comparing(each -> !each.server().isEmpty())
                     .thenComparingLong(Read.Listener::generation));
 
+    /** No cell can have this name. It is written like a cell's place, so a member of an older build passes over it. */
+    private static final String ROOM_KEY = "_room";
+
     private final CellSurvey survey;
 
     ListenerReads(CellSurvey survey) {
@@ -59,15 +62,19 @@ final class ListenerReads {
         });
     }
 
-    /** The cursor holds a place for each cell, as in {@code east.17~west.4}. */
+    /**
+     * The cursor holds the room's id and a place for each cell, as in {@code _room.9~east.17~west.4}. One without the id
+     * is taken to be of this room. Neither a room that ends nor a cell that is removed reports its listeners as gone.
+     */
     void presence(Room room, String cursor, Consumer<Read.PresencePage> done) {
         Map<String, Long> places = parse(cursor);
+        boolean otherRoom = places.getOrDefault(ROOM_KEY, room.id()) != room.id();
         // A cell that a cursor does not name is new, or was silent when the reader began: all it has is news.
         long unnamed = cursor.isEmpty() ? 0 : 1;
         survey.<PresenceLog.Page>ask(
                 cell -> new Question.Presence(room.id(), places.getOrDefault(cell, unnamed)), replies -> {
                     List<Read.Presence> events = new ArrayList<>();
-                    Map<String, Long> next = new TreeMap<>();
+                    Map<String, Long> next = new TreeMap<>(Map.of(ROOM_KEY, room.id()));
                     replies.silentCells().forEach(cell -> next.put(cell, places.getOrDefault(cell, 1L)));
                     replies.byCell().forEach((cell, page) -> {
                         next.put(cell, page.next());
@@ -75,12 +82,15 @@ final class ListenerReads {
                                 .forEach(each -> events.add(new Read.Presence(
                                         each.participant(), each.generation(), each.present(), cell)));
                     });
+                    boolean cellGone = !next.keySet().containsAll(places.keySet());
                     done.accept(new Read.PresencePage(
                             events,
                             next.entrySet().stream()
                                     .map(each -> each.getKey() + "." + each.getValue())
                                     .collect(Collectors.joining("~")),
-                            replies.byCell().values().stream().anyMatch(PresenceLog.Page::missed),
+                            otherRoom
+                                    || cellGone
+                                    || replies.byCell().values().stream().anyMatch(PresenceLog.Page::missed),
                             replies.silentCells()));
                 });
     }
