@@ -339,7 +339,15 @@ paths:
     put:
       operationId: DrainCell
       summary: Move a cell's listeners to other cells
-      requestBody: { $ref: "#/components/requestBodies/Drain" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [within_ms]
+              properties:
+                within_ms: { $ref: "#/components/schemas/DrainWithin" }
+                force: { type: boolean, default: false, description: Drain it even if no other cell takes listeners. Without this that is a `conflict`. }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
@@ -385,7 +393,14 @@ paths:
     put:
       operationId: DrainNode
       summary: Move a voice server's listeners, or a broker's slots, elsewhere
-      requestBody: { $ref: "#/components/requestBodies/Drain" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [within_ms]
+              properties:
+                within_ms: { $ref: "#/components/schemas/DrainWithin" }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
@@ -421,16 +436,6 @@ components:
       description: A write that is sent again under the same key applies once, and gets the first answer again.
       schema: { type: string, maxLength: 128 }
 
-  requestBodies:
-    Drain:
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [within_ms]
-            properties:
-              within_ms: { type: integer, minimum: 0, maximum: 86400000 }
-
   responses:
     Room:
       description: The room, as a write left it.
@@ -456,12 +461,13 @@ components:
 
   schemas:
     Next: { type: string, description: The `after` of the next page. Empty on the last. }
-    Missed: { type: boolean, description: Some events are no longer kept or the place is not from this cluster. Read the present state afresh. }
+    Missed: { type: boolean, description: "Some events are no longer kept, or the place is not from this cluster, or it is of an earlier room of this name or of a cell that was removed. Read the present state afresh." }
     Generation: { type: integer, description: Rises with each of a listener's assignments. }
     SilentCells: { type: array, items: { type: string }, description: Cells that did not answer and are left out. }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
     Health: { type: string, enum: [up, down, unknown] }
     Lane: { type: string, enum: [a, b] }
+    DrainWithin: { type: integer, minimum: 0, maximum: 86400000 }
     DrainBy: { type: integer, description: "The drain's deadline as Unix time in milliseconds, or 0." }
     Roles: { type: array, items: { type: string, enum: [voice, bridge, broker, registry, directory] } }
 

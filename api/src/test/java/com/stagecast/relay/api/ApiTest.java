@@ -144,6 +144,54 @@ class ApiTest {
     }
 
     @Test
+    void drainsTheLastCellThatTakesListenersOnlyByForce() {
+        Write.Drain east = new Write.Drain(Write.Target.CELL, "east", 1000);
+        assertThat(problem(east)).isEqualTo(Problem.CONFLICT);
+
+        ok(new Write.PutCell("west", 100));
+        assertThat(problem(east)).as("west has no server").isEqualTo(Problem.CONFLICT);
+
+        ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
+        ok(new Write.Drain(Write.Target.CELL, "west", 1000));
+        assertThat(problem(east)).as("west is draining").isEqualTo(Problem.CONFLICT);
+
+        ok(new Write.CancelDrain(Write.Target.CELL, "west"));
+        ok(new Write.Drain(Write.Target.NODE, "west-1", 1000));
+        assertThat(problem(east)).as("west's server is draining").isEqualTo(Problem.CONFLICT);
+        assertThat(ok(new Read.GetCluster()).cells().getFirst().drainByMs()).isZero();
+
+        ok(new Write.Drain(Write.Target.CELL, "east", 1000, true));
+        assertThat(ok(new Read.GetCluster()).cells().getFirst().drainByMs()).isPositive();
+        ok(east); // Only its deadline changes.
+    }
+
+    @Test
+    void answersARetriedDrainAsAtFirstThoughItsCellIsNowTheLast() {
+        ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
+        Write.Drain east = new Write.Drain(Write.Target.CELL, "east", 1000);
+        CompletableFuture<Answer<Write.Change>> first = new CompletableFuture<>();
+        CompletableFuture<Answer<Write.Change>> again = new CompletableFuture<>();
+        client.call("once", east, first::complete);
+        assertThat(first.join()).isInstanceOf(Answer.Ok.class);
+        ok(new Write.CancelDrain(Write.Target.CELL, "east"));
+        ok(new Write.Drain(Write.Target.CELL, "west", 1000));
+
+        client.call("once", east, again::complete);
+
+        assertThat(again.join()).isEqualTo(first.join());
+    }
+
+    @Test
+    void takesARegionInAnyScriptUpToItsSizeInBytes() {
+        ok(new Write.CreateRoom("a", List.of(), RoomInfo.Handoff.BARRIER, "Zürich"));
+
+        for (String region : List.of("ü".repeat(33), "a\nb")) {
+            assertThat(problem(new Write.CreateRoom("b", List.of(), RoomInfo.Handoff.BARRIER, region)))
+                    .isEqualTo(Problem.INVALID);
+        }
+    }
+
+    @Test
     void addsDrainsAndRemovesCellsAndNodes() {
         ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
         ok(new Write.PutCell("west", 7));

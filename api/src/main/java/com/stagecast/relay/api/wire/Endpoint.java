@@ -54,7 +54,8 @@ public record Endpoint(
     }
 
     Endpoint withFixed(String field, Object value) {
-        return new Endpoint(method, path, request, answer, defaults, Json.MAPPER.valueToTree(Map.of(field, value)));
+        ObjectNode more = fixed.deepCopy().set(field, Json.MAPPER.valueToTree(value));
+        return new Endpoint(method, path, request, answer, defaults, more);
     }
 
     public boolean hasBody() {

@@ -54,6 +54,7 @@ public final class Endpoints {
                     .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),
             Endpoint.of("DELETE /v1/cells/{name}", Write.RemoveCell.class, Write.Change.class),
             Endpoint.of("PUT /v1/cells/{name}/drain", Write.Drain.class, Write.Change.class)
+                    .withDefaults(Map.of("force", false))
                     .withFixed("target", "cell"),
             Endpoint.of("DELETE /v1/cells/{name}/drain", Write.CancelDrain.class, Write.Change.class)
                     .withFixed("target", "cell"),
@@ -62,6 +63,7 @@ public final class Endpoints {
                     .withFixed("drain_by_ms", 0),
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)
+                    .withFixed("force", false)
                     .withFixed("target", "node"),
             Endpoint.of("DELETE /v1/nodes/{name}/drain", Write.CancelDrain.class, Write.Change.class)
                     .withFixed("target", "node"));

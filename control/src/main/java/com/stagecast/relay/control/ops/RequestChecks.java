@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.ops;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.URI;
@@ -17,7 +18,6 @@ public final class RequestChecks {
     /** With the longest names of a room and its speaker, this still fits a catalog entry. */
     private static final int MAX_CELL_LIST_BYTES = 750;
 
-    private static final int MAX_PLACE_LENGTH = 64;
     private static final int MAX_URL_LENGTH = 512;
     private static final long MAX_DRAIN_MS = Duration.ofDays(1).toMillis();
     private static final Pattern REQUEST_ID = Pattern.compile("[ -~]{0,128}");
@@ -63,7 +63,7 @@ public final class RequestChecks {
     private static Write<?> checked(Write<?> write) {
         return switch (write) {
             case Write.CreateRoom w ->
-                new Write.CreateRoom(Names.room(w.room()), cells(w.cells()), w.handoff(), place("region", w.region()));
+                new Write.CreateRoom(Names.room(w.room()), cells(w.cells()), w.handoff(), Places.region(w.region()));
             case Write.EndRoom w -> new Write.EndRoom(Names.room(w.room()));
             case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
             case Write.GrantFloor w ->
@@ -80,7 +80,7 @@ public final class RequestChecks {
             case Write.RemoveCell w -> new Write.RemoveCell(Names.cell(w.name()));
             case Write.Drain w -> {
                 require(w.withinMs() >= 0 && w.withinMs() <= MAX_DRAIN_MS, "a drain takes from 0 to 24 hours");
-                yield new Write.Drain(w.target(), target(w.target(), w.name()), w.withinMs());
+                yield new Write.Drain(w.target(), target(w.target(), w.name()), w.withinMs(), w.force());
             }
             case Write.CancelDrain w -> new Write.CancelDrain(w.target(), target(w.target(), w.name()));
             case Write.PutWebhook w -> new Write.PutWebhook(webhook(w.name()), url(w.url()));
@@ -90,8 +90,7 @@ public final class RequestChecks {
 
     private static Node node(Node node) {
         Names.node(node.name());
-        place("region", node.region());
-        place("machine", node.machine());
+        Places.check(node);
         require(!node.roles().isEmpty(), "a node needs a role");
         require(node.roles().stream().distinct().count() == node.roles().size(), "a role is named twice");
         if (node.has(Role.VOICE) || node.has(Role.BRIDGE) || node.has(Role.DIRECTORY)) {
@@ -130,13 +129,6 @@ public final class RequestChecks {
 
     private static String webhook(String name) {
         require(WEBHOOK_NAME.matcher(name).matches(), "a webhook's name is 1 to 40 letters, digits, '.', '_' or '-'");
-        return name;
-    }
-
-    private static String place(String what, String name) {
-        require(
-                name.length() <= MAX_PLACE_LENGTH && name.matches("[ -~]*"),
-                "a " + what + " has at most " + MAX_PLACE_LENGTH + " printable ASCII characters");
         return name;
     }
 

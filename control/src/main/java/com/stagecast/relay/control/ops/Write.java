@@ -56,8 +56,16 @@ public sealed interface Write<A> extends Request<A> {
     /** Removes a cell together with its nodes. */
     record RemoveCell(String name) implements Write<Change> {}
 
-    /** Moves a voice server's or a cell's listeners, or a broker's slots, elsewhere within a time. */
-    record Drain(Target target, String name, long withinMs) implements Write<Change> {}
+    /**
+     * Moves a voice server's or a cell's listeners, or a broker's slots, elsewhere within a time.
+     *
+     * @param force whether to drain a cell even if no other takes listeners; the log does not keep it
+     */
+    record Drain(Target target, String name, long withinMs, boolean force) implements Write<Change> {
+        public Drain(Target target, String name, long withinMs) {
+            this(target, name, withinMs, false);
+        }
+    }
 
     record CancelDrain(Target target, String name) implements Write<Change> {}
 

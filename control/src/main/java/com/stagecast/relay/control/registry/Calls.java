@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
@@ -77,7 +78,41 @@ final class Calls {
         UUID id = requestId.isEmpty()
                 ? new UUID(env.random().nextLong(), env.random().nextLong())
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
-        open(new Command.Call(env.random().nextLong(), id, env.wallMs(), write), WRITE_TIMEOUT_NS, done);
+        Command.Call call = new Command.Call(env.random().nextLong(), id, env.wallMs(), write);
+        if (write instanceof Write.Drain drain && CellDrains.needsCheck(drain)) {
+            drainCell(call, drain.name(), done);
+        } else {
+            open(call, WRITE_TIMEOUT_NS, done);
+        }
+    }
+
+    /** A retry of a drain that was made is not checked, since it must get its first answer again. */
+    private void drainCell(Command.Call call, String cell, Consumer<Answer<Object>> done) {
+        long deadlineNs = env.nowNs() + WRITE_TIMEOUT_NS;
+        catchUp(caughtUp -> {
+            if (caughtUp instanceof Answer.Failed<Object>) {
+                done.accept(caughtUp);
+                return;
+            }
+            try {
+                if (!state.hasAnswered(call.requestId())) {
+                    CellDrains.check(state.catalog(), cell, unappliedWrites());
+                }
+                open(call, deadlineNs - env.nowNs(), done);
+            } catch (RefusedException e) {
+                done.accept(e.toAnswer());
+            }
+        });
+    }
+
+    private List<Write<?>> unappliedWrites() {
+        List<Write<?>> writes = new ArrayList<>();
+        for (Open each : unapplied.values()) {
+            if (each.command instanceof Command.Call call) {
+                writes.add(call.write());
+            }
+        }
+        return writes;
     }
 
     /** Succeeds once this member has every write that was acknowledged before now. */

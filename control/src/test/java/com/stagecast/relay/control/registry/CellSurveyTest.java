@@ -116,6 +116,68 @@ class CellSurveyTest {
     }
 
     @Test
+    void tellsAReaderOfPresenceOnceThatACellIsGone() {
+        ok(new Write.PutCell("dead", 1));
+        Read.PresencePage silent = presence(presence("").cursor());
+        ok(new Write.RemoveCell("dead"));
+        Read.PresencePage gone = presence(silent.cursor());
+
+        assertThat(silent.missed()).isFalse();
+        assertThat(gone.missed()).isTrue();
+        assertThat(presence(gone.cursor()).missed()).isFalse();
+    }
+
+    @Test
+    void tellsAReaderOfPresenceOnceThatTheRoomIsANewOne() {
+        String cursor = presence("").cursor();
+        ok(new Write.EndRoom("final"));
+        ok(new Write.CreateRoom("final"));
+        Read.PresencePage page = presence(cursor);
+
+        assertThat(page.missed()).isTrue();
+        assertThat(presence(page.cursor()).missed()).isFalse();
+    }
+
+    @Test
+    void goesOnFromACursorThatNamesNoRoom() {
+        east.uplink.presence().record(1, new PresenceLog.Event(room, "ann", 1, true));
+
+        Read.PresencePage page = presence("east.1~west.1");
+
+        assertThat(page.events()).containsExactly(new Read.Presence("ann", 1, true, "east"));
+        assertThat(page.missed()).isFalse();
+        assertThat(presence("dead.1~east.1~west.1").missed()).isTrue();
+    }
+
+    @Test
+    void blamesNoRemovalForTheAbsenceOfSomebodyWhoJoinedAfterIt() {
+        east.seat("ann", (member.env().wallMs() - 1000) * 1000, "");
+        ok(new Write.RemoveParticipant("final", "ann"));
+        assertThat(whyUnseated("ann")).startsWith("Removed at");
+
+        east.seat("ann", (member.env().wallMs() + 1000) * 1000, "");
+        assertThat(whyUnseated("ann")).startsWith("Was seated in east");
+
+        east.seats.clear();
+        assertThat(whyUnseated("ann")).contains("may have come and gone");
+    }
+
+    @Test
+    void refusesTheSecondOfTwoDrainsThatTogetherWouldLeaveNoCell() {
+        ok(new Write.PutNode(node(8, Role.VOICE, "west", Lane.A)));
+        List<Answer<Write.Change>> answers = new ArrayList<>();
+        member.env()
+                .post(() -> List.of("east", "west")
+                        .forEach(cell ->
+                                registry.call("", new Write.Drain(Write.Target.CELL, cell, 1000), answers::add)));
+        world.runUntil(() -> answers.size() == 2, 5 * SECOND);
+
+        assertThat(registry.catalog().cells())
+                .filteredOn(cell -> cell.drainByMs() != 0)
+                .hasSize(1);
+    }
+
+    @Test
     void leavesOutOnlyACellThatBabbles() {
         east.seat("ann", 1, "server");
         west.mesh.on(Topic.CELL, (from, question) -> {
@@ -157,6 +219,14 @@ class CellSurveyTest {
         assertThat(registry.catalog().voters(Lane.A)).containsExactly("node-6", "node-8");
         report(2 * SECOND, "node-9");
         assertThat(registry.catalog().voters(Lane.A)).containsExactly("node-9", "node-8");
+    }
+
+    private Read.PresencePage presence(String cursor) {
+        return ok(new Read.ListPresence("final", cursor));
+    }
+
+    private String whyUnseated(String participant) {
+        return ok(new Read.Diagnose("final", participant)).findings().getLast().detail();
     }
 
     private void report(long forNs, String... eastBridges) {

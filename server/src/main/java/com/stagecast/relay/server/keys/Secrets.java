@@ -2,6 +2,7 @@ package com.stagecast.relay.server.keys;
 
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -93,6 +94,7 @@ public record Secrets(Path folder) {
     private static void requireNamesThatTheApiTakes(Node node) {
         try {
             Names.node(node.name());
+            Places.check(node);
             if (!node.cell().isEmpty()) {
                 Names.cell(node.cell());
             }

@@ -34,6 +34,20 @@ class KeyHistoryTest {
     private final KeyHistory fresh = KeyHistory.of(first, List.of());
 
     @Test
+    void holdsOnlyANewNodeToTheApisRuleForRegions(@TempDir Path folder) throws IOException {
+        String toml = ClusterFile.of(Layout.compact(1, 2, 1, 7400)).toToml();
+        String tooLong = toml.replace("[[node]]", "[[node]]\nregion = '" + "ü".repeat(33) + "'");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterDir.create(folder, ClusterFile.parse(tooLong)))
+                .withMessageContaining("a region has at most 64 bytes");
+
+        ClusterDir.create(folder, ClusterFile.parse(toml.replace("[[node]]", "[[node]]\nregion = 'Zürich'")));
+
+        assertThat(ClusterDir.create(folder, ClusterFile.parse(tooLong)).read().seeds())
+                .allMatch(node -> node.region().length() == 33);
+    }
+
+    @Test
     void issuesNoKeysToANewNodeThatTheApiCouldNotName(@TempDir Path folder) {
         ClusterFile file = ClusterFile.of(Layout.compact(1, 2, 1, 7400));
         String toml = file.toToml().replace("core-1", "c".repeat(41));

@@ -20,6 +20,10 @@ final class RecentWrites {
 
     private record Done(UUID id, long checksum, Result result) {}
 
+    boolean has(UUID requestId) {
+        return byId.containsKey(requestId);
+    }
+
     Result once(Command.Call call, Supplier<Result> apply) {
         Writer bytes = new Writer();
         WriteFormat.write(bytes, call.write());

@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** What every member of the registry holds alike: the catalog, and the records that only the registry needs. */
@@ -78,6 +79,11 @@ public final class RegistryState implements ReplicatedState {
 
     public Webhooks webhooks() {
         return webhooks;
+    }
+
+    /** Whether a write under this request id would only get an earlier answer again. */
+    public boolean hasAnswered(UUID requestId) {
+        return recentWrites.has(requestId);
     }
 
     @Override
