@@ -64,6 +64,7 @@ class EnrolmentTest {
         world.runFor(10 * SECOND);
 
         assertThat(dialled(broker)).containsExactlyInAnyOrder("core-4", "core-5", "core-6");
+        assertThat(broker.catalog().nodes()).extracting(Node::name).contains("core-4", "core-5", "core-6");
     }
 
     @Test
