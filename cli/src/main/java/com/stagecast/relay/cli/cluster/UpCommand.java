@@ -1,5 +1,9 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
@@ -14,7 +18,9 @@ import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.server.local.LocalNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -62,8 +68,11 @@ public final class UpCommand implements Callable<Integer> {
         } else {
             dir.issueKeys(false);
         }
-        startMissingNodes(dir);
-        printHowToUse(dir);
+        List<String> unlisted = startMissingNodes(dir);
+        printHowToUse(dir, unlisted.size());
+        if (!unlisted.isEmpty()) {
+            printHowToAdd(dir, unlisted);
+        }
         return 0;
     }
 
@@ -86,7 +95,8 @@ public final class UpCommand implements Callable<Integer> {
                 .toList());
     }
 
-    private void startMissingNodes(ClusterDir dir) throws IOException {
+    /** Returns the nodes that the registry's catalog lacks. They are not waited for, since some never get ready. */
+    private List<String> startMissingNodes(ClusterDir dir) throws IOException {
         ClusterFile file = dir.read();
         LocalCluster nodes = LocalCluster.adopt(dir);
         List<String> running = nodes.running();
@@ -107,12 +117,48 @@ public final class UpCommand implements Callable<Integer> {
                 // In a session of its own, so that it outlives the terminal.
                 nodes.start(name, Jvm.LIGHT.running(LocalNode.class).under(List.of("setsid")));
             }
-            nodes.awaitReady(READY_WITHIN);
+            List<String> unlisted = unlisted(dir, nodes.awaitAny(file.nodes(Role.REGISTRY), READY_WITHIN));
+            nodes.awaitReady(READY_WITHIN, unlisted);
+            return unlisted;
         } catch (IOException e) {
             if (running.isEmpty()) {
                 nodes.close();
             }
             throw e;
+        }
+    }
+
+    /** A cluster that trusts only its owner's token keys or certificates refuses the question, and is up all the same. */
+    private List<String> unlisted(ClusterDir dir, NodeConfig registry) throws IOException {
+        String token = dir.minter().mint(FreshClaims.of("cli", "", Claims.Access.ADMIN, READY_WITHIN));
+        URI url = URI.create(registry.url(NodeConfig.Service.API));
+        try (ApiClient api = new ApiClient(List.of(url), () -> token, dir.authorityFile())) {
+            List<String> names = new ArrayList<>(dir.read().names());
+            switch (api.call(new Read.GetCluster())) {
+                case Answer.Ok<ClusterInfo> ok -> ok.value().nodes().forEach(node -> names.remove(node.name()));
+                case Answer.Failed<ClusterInfo> failed -> {
+                    spec.commandLine()
+                            .getErr()
+                            .println("Could not check that the registry knows every node: " + failed.message());
+                    return List.of();
+                }
+            }
+            return names;
+        }
+    }
+
+    private void printHowToAdd(ClusterDir dir, List<String> unlisted) throws IOException {
+        PrintWriter err = spec.commandLine().getErr();
+        err.printf(
+                "%nThese nodes do nothing, since the registry's catalog lacks them: %s%n", String.join(", ", unlisted));
+        err.println("Take them out of " + dir.clusterFile() + ", or add them:");
+        err.println("  ./stagecast cluster add-node " + String.join(" ", unlisted));
+        if (unlisted.stream()
+                .map(dir.read()::node)
+                .anyMatch(config ->
+                        config.node().has(Role.REGISTRY) || config.node().has(Role.DIRECTORY))) {
+            err.println(
+                    "A new member of the registry, or of an existing cell's directory, then needs 'records set-members'.");
         }
     }
 
@@ -122,18 +168,19 @@ public final class UpCommand implements Callable<Integer> {
                 + dir.minter().mint(guest);
     }
 
-    private void printHowToUse(ClusterDir dir) throws IOException {
+    private void printHowToUse(ClusterDir dir, int unlisted) throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         ClusterFile file = dir.read();
         out.printf(
                 """
-                The cluster is up: %d nodes, with their files and logs in %s
+                The cluster is up: %s nodes, with their files and logs in %s
 
                   relay URL  %s
                   API        %s  (and the console; trust %s)
                   metrics    %s/metrics
                 """,
-                file.nodes().size(),
+                (unlisted == 0 ? "" : (file.nodes().size() - unlisted) + " of ")
+                        + file.nodes().size(),
                 dir.path(),
                 dir.relayUrl(),
                 dir.apiUrls().getFirst(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.io.StringWriter;
 import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,42 @@ class UpDownTest {
         assertThat(run("room", "list")).isZero();
         assertThat(output).contains("final");
         assertThat(run("up", "--cells", "2")).isEqualTo(2);
+    }
+
+    @Test
+    void namesTheNodesThatTheCatalogLacksAndDoesNotWaitForThem() throws IOException {
+        int port = FreePorts.forNodes(7);
+        assertThat(run("up", "--cells", "1", "--port", String.valueOf(port)))
+                .as(output)
+                .isZero();
+        assertThat(output).contains("up: 5 nodes").doesNotContain("add-node", "Could not check");
+        Files.writeString(
+                new ClusterDir(folder).clusterFile(),
+                """
+
+                [[node]]
+                name = "new-registry"
+                roles = ["registry"]
+                address = "127.0.0.1:%d"
+
+                [[node]]
+                name = "new-voice"
+                roles = ["voice"]
+                cell = "cell-1"
+                seats = 10
+                address = "127.0.0.1:%d"
+                """.formatted(port + 5 * NodeConfig.PORTS, port + 6 * NodeConfig.PORTS),
+                StandardOpenOption.APPEND);
+
+        assertThat(run("up")).as(output).isZero();
+        assertThat(output).contains("up: 5 of 7 nodes", "cluster add-node new-registry new-voice", "set-members");
+
+        assertThat(run("cluster", "add-node", "new-registry", "new-voice"))
+                .as(output)
+                .isZero();
+        assertThat(run("records", "set-members")).as(output).isZero();
+        assertThat(run("up")).as(output).isZero();
+        assertThat(output).contains("up: 7 nodes").doesNotContain("add-node");
     }
 
     @Test

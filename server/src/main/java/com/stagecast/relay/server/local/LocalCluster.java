@@ -2,7 +2,6 @@ package com.stagecast.relay.server.local;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
@@ -107,21 +106,38 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for the nodes that were started here. Throws, with the cause, if one exits or the time runs out. */
     public void awaitReady(Duration timeout) throws IOException {
-        ClusterFile file = dir.read();
-        long deadlineNs = System.nanoTime() + timeout.toNanos();
-        for (NodeConfig node : file.nodes()) {
-            while (processes.containsKey(node.name())) {
-                requireAllAlive();
+        awaitReady(timeout, List.of());
+    }
+
+    /** The same, without waiting for the named nodes. */
+    public void awaitReady(Duration timeout, Collection<String> except) throws IOException {
+        long startNs = System.nanoTime();
+        for (NodeConfig node : dir.read().nodes()) {
+            if (processes.containsKey(node.name()) && !except.contains(node.name())) {
+                awaitAny(List.of(node), startNs, timeout);
+            }
+        }
+    }
+
+    /** Returns the first of these nodes to be ready, or throws as {@link #awaitReady} does. */
+    public NodeConfig awaitAny(List<NodeConfig> nodes, Duration timeout) throws IOException {
+        return awaitAny(nodes, System.nanoTime(), timeout);
+    }
+
+    private NodeConfig awaitAny(List<NodeConfig> nodes, long startNs, Duration timeout) throws IOException {
+        while (true) {
+            requireAllAlive();
+            for (NodeConfig node : nodes) {
                 String state = probe(node, "/readyz").strip();
                 if (state.equals("ok")) {
-                    break;
+                    return node;
                 }
-                if (System.nanoTime() > deadlineNs) {
+                if (System.nanoTime() - startNs > timeout.toNanos()) {
                     throw new IOException(node.name() + " was not ready after " + timeout.toSeconds() + " s ("
                             + state.replace("\n", "; ") + "); see " + log(node.name()));
                 }
-                pause();
             }
+            pause();
         }
     }
 
