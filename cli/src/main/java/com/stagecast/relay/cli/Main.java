@@ -19,7 +19,9 @@ import com.stagecast.relay.cli.drill.DemoCommand;
 import com.stagecast.relay.cli.drill.DrillCommand;
 import com.stagecast.relay.cli.records.RecordsCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
@@ -79,10 +81,20 @@ public final class Main {
                         "  test     Run the formatter's check, the linters and every test.",
                         "  package  Build a release archive, and print its path.");
         return stagecast
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8)) // It sees System.out's errors.
+                .setExecutionStrategy(Main::execute)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Main::onBadArguments)
                 .setExecutionExceptionHandler(Main::onFailure);
+    }
+
+    private static int execute(ParseResult parsed) {
+        int status = new CommandLine.RunLast().execute(parsed);
+        CommandLine command = parsed.asCommandLineList().getLast();
+        return status == ExitCode.OK && command.getOut().checkError()
+                ? complain(command, StandardOutput.BROKEN, ExitCode.SOFTWARE)
+                : status;
     }
 
     private static int onBadArguments(ParameterException problem, String[] args) {

@@ -4,6 +4,7 @@ import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.api.wire.ErrorBody;
 import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.StandardOutput;
 import com.stagecast.relay.cli.cluster.DirOption;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
@@ -15,6 +16,7 @@ import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +46,7 @@ final class Api {
             paramLabel = "URL",
             description = "The API's URLs (default: the cluster's). The token is $" + TOKEN_VARIABLE
                     + ", or else is minted with the cluster's secrets.")
-    private List<URI> urls = new ArrayList<>();
+    private List<String> urls = new ArrayList<>();
 
     @Option(names = "--ca", paramLabel = "PEM", description = "The certificate to trust (default: the cluster's).")
     private @Nullable Path authority;
@@ -68,7 +70,7 @@ final class Api {
                 }
                 throw failed.problem() == Problem.INVALID
                         ? new IllegalArgumentException(failed.message())
-                        : new Failure(failed.message());
+                        : new Failure(explain(failed.message()));
             }
         };
     }
@@ -76,7 +78,9 @@ final class Api {
     void print(Object answer) {
         PrintWriter out = spec.commandLine().getOut();
         out.print(json ? Json.MAPPER.valueToTree(answer) + "\n" : Tables.of(Json.MAPPER.valueToTree(answer)));
-        out.flush();
+        if (out.checkError()) { // It flushes first.
+            throw new Failure(StandardOutput.BROKEN);
+        }
     }
 
     /** Says something to a person, which a script does not get among its data. */
@@ -91,11 +95,28 @@ final class Api {
 
     private ApiClient client() throws IOException {
         if (client == null) {
-            List<URI> members = urls.isEmpty() ? dir().apiUrls() : urls;
+            List<URI> members = urls.isEmpty()
+                    ? dir().apiUrls()
+                    : urls.stream().map(Api::url).toList();
             Path trusted = authority == null && Files.exists(dir().authorityFile()) ? dir().authorityFile() : authority;
             client = new ApiClient(members, token(), trusted);
         }
         return client;
+    }
+
+    private static URI url(String text) {
+        try {
+            return new URI(text);
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(text + " is not a URL such as https://host:7002", e);
+        }
+    }
+
+    /** An answer carries only the text of the JDK's exception, after the member's URL. */
+    private static String explain(String failure) {
+        return failure.replaceFirst(
+                ": [^:]*PKIX path building failed.*",
+                ": its certificate is not trusted. Pass the cluster's ca.pem with --ca");
     }
 
     private Supplier<String> token() throws IOException {

@@ -75,7 +75,13 @@ public final class ClusterCommand {
                             description = "Relative to other cells (default: ${DEFAULT-VALUE}).")
                     int weight)
             throws IOException {
+        boolean isNew = api.call(new Read.GetCluster()).cells().stream()
+                .noneMatch(known -> known.name().equals(cell));
         api.run(new Write.PutCell(cell, weight));
+        if (isNew) {
+            api.note("Created the cell " + cell + ", which has no nodes yet. 'stagecast cluster remove-cell " + cell
+                    + "' removes it.");
+        }
     }
 
     @Command(name = "remove-cell", description = "Remove a cell and its nodes. Drain it first.")

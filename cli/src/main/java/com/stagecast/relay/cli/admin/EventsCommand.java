@@ -1,5 +1,7 @@
 package com.stagecast.relay.cli.admin;
 
+import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.StandardOutput;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RequestChecks;
 import java.io.IOException;
@@ -26,7 +28,7 @@ public final class EventsCommand implements Callable<Integer> {
     private boolean follow;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         while (true) {
             Read.EventPage page = api.call(new Read.ListEvents(room, after, RequestChecks.MAX_PAGE));
             if (page.missed()) {
@@ -42,7 +44,9 @@ public final class EventsCommand implements Callable<Integer> {
                 if (!follow) {
                     return 0;
                 }
-                Thread.sleep(POLL_INTERVAL);
+                if (StandardOutput.closesWithin(POLL_INTERVAL)) {
+                    throw new Failure(StandardOutput.BROKEN);
+                }
             }
             after = page.next();
         }

@@ -22,10 +22,12 @@ final class Inbox implements ListenerEvents {
     private final BlockingQueue<Frame> frames = new ArrayBlockingQueue<>(CAPACITY);
     private final AtomicLong overflowed = new AtomicLong();
     private final PrintWriter progress;
+    private final String askedCell;
     private volatile Status status = new Status(ListenerState.JOINING, Cause.NONE);
 
-    Inbox(PrintWriter progress) {
+    Inbox(PrintWriter progress, String askedCell) {
         this.progress = progress;
+        this.askedCell = askedCell;
     }
 
     @Override
@@ -43,6 +45,10 @@ final class Inbox implements ListenerEvents {
     @Override
     public void onSeated(Seating seating) {
         progress.println("Listening at " + seating.server() + " in cell " + seating.cell() + ".");
+        if (!askedCell.isEmpty() && !askedCell.equals(seating.cell())) {
+            progress.println("That is not " + askedCell
+                    + ", which --cell asked for. 'stagecast cluster status' shows the cells.");
+        }
     }
 
     @Nullable

@@ -60,7 +60,7 @@ public final class ListenCommand implements Callable<Integer> {
         }
         Duration patience = join.patience();
         String token = join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
-        Inbox inbox = new Inbox(spec.commandLine().getErr());
+        Inbox inbox = new Inbox(spec.commandLine().getErr(), cell);
         CompletableFuture<Void> finished = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             interrupted = true;

@@ -1,0 +1,143 @@
+package com.stagecast.relay.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.Jvm;
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the commands say to a typo, a forgotten option, or an output that takes nothing. */
+@Timeout(120)
+class MistakesTest {
+    private static final Jvm STAGECAST = Jvm.LIGHT.running(Main.class);
+
+    @TempDir
+    static Path folder;
+
+    private record Result(int status, String out, String err) {}
+
+    @BeforeAll
+    static void up() throws IOException {
+        Result up = run("up", "--cells", 1, "--port", FreePorts.forNodes(5));
+        assertThat(up.status()).as(up.err()).isZero();
+        assertThat(run("room", "create", "final").status()).isZero();
+    }
+
+    @AfterAll
+    static void down() {
+        run("down");
+    }
+
+    @Test
+    void aFullOutputFailsTheCommand() throws Exception {
+        File full = new File("/dev/full");
+        assertFailsToWrite(process("room", "list").redirectOutput(full).start());
+        assertFailsToWrite(
+                process("token", "--role", "admin").redirectOutput(full).start());
+        assertFailsToWrite(process("events", "--follow").redirectOutput(full).start());
+    }
+
+    @Test
+    void followingEndsWhenItsReaderGoesThoughNoEventComes() throws Exception {
+        Process following = process("events", "--follow", "--json").start();
+        try (BufferedReader events = following.inputReader(UTF_8)) {
+            assertThat(events.readLine()).contains("final");
+            assertThat(following.waitFor(1, TimeUnit.SECONDS)).isFalse();
+        } finally {
+            assertFailsToWrite(following);
+        }
+    }
+
+    @Test
+    void aUrlWithoutASchemeGetsAnExample() {
+        Result api = run("room", "list", "--api", "127.0.0.1:1");
+        assertThat(api.status()).isEqualTo(2);
+        assertThat(api.err()).contains("127.0.0.1:1 is not a URL such as https://");
+
+        Result webhook = run("webhook", "set", "backend", "127.0.0.1:1/events", "--json");
+        assertThat(webhook.status()).isEqualTo(2);
+        assertThat(webhook.err()).contains("127.0.0.1:1/events is not a URL such as https://");
+        assertThat(webhook.out()).contains("\"error\":\"invalid\"");
+    }
+
+    @Test
+    void anUntrustedCertificateNamesTheOption(@TempDir Path empty) throws IOException {
+        String url = new ClusterDir(folder).apiUrls().getFirst().toString();
+        ProcessBuilder outsider = STAGECAST.builder("room", "list", "--api", url, "--dir", empty.toString());
+        outsider.environment()
+                .put("STAGECAST_ADMIN_TOKEN", run("token", "--role", "admin").out());
+
+        assertThat(errorsOf(outsider.start()))
+                .contains(url + ": its certificate is not trusted", "--ca")
+                .doesNotContain("PKIX");
+    }
+
+    @Test
+    void setCellSaysWhenItCreatesOne() {
+        Result typo = run("cluster", "set-cell", "cel-1", "--weight", 5);
+        assertThat(typo.err()).contains("Created the cell cel-1");
+        assertThat(typo.out()).matches("version +[0-9]+\n");
+
+        assertThat(run("cluster", "set-cell", "cel-1", "--weight", 6).err()).isEmpty();
+        assertThat(run("cluster", "remove-cell", "cel-1").status()).isZero();
+    }
+
+    @Test
+    void listenSaysWhenItsSeatIsInAnotherCell() {
+        assertThat(listenIn("typo").err()).contains("in cell cell-1", "That is not typo");
+        assertThat(listenIn("cell-1").err()).contains("in cell cell-1").doesNotContain("That is not");
+    }
+
+    private static Result listenIn(String cell) {
+        return run(
+                "listen", "--room", "final", "--cell", cell, "--seconds", 0.1, "--out", folder.resolve("heard.opus"));
+    }
+
+    private static void assertFailsToWrite(Process process) throws Exception {
+        try {
+            assertThat(process.waitFor(30, TimeUnit.SECONDS)).isTrue();
+            assertThat(process.exitValue()).isEqualTo(1);
+            assertThat(errorsOf(process)).containsOnlyOnce("cannot write to standard output");
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private static String errorsOf(Process process) throws IOException {
+        return new String(process.getErrorStream().readAllBytes(), UTF_8);
+    }
+
+    private static ProcessBuilder process(Object... words) {
+        return STAGECAST.builder(arguments(words));
+    }
+
+    private static Result run(Object... words) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int status = Main.commandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(arguments(words));
+        return new Result(status, out.toString(), err.toString());
+    }
+
+    private static String[] arguments(Object... words) {
+        return Stream.concat(Stream.of(words), Stream.of("--dir", folder))
+                .map(Object::toString)
+                .toArray(String[]::new);
+    }
+}
