@@ -103,9 +103,10 @@ public final class ClusterCommand {
                             paramLabel = "SECONDS",
                             description = "The deadline (default: ${DEFAULT-VALUE}).")
                     int withinS,
-            @Option(names = "--wait", description = "Show progress, and return when nothing is left.") boolean wait)
+            @Option(names = "--wait", description = "Show progress, and return when nothing is left.") boolean wait,
+            @Option(names = "--force", description = "Drain a cell even if no other takes listeners.") boolean force)
             throws IOException, InterruptedException {
-        api.run(new Write.Drain(drained.target(), drained.name(), withinS * 1000L));
+        api.run(new Write.Drain(drained.target(), drained.name(), withinS * 1000L, force));
         if (wait) {
             await(api, drained, Duration.ofSeconds(withinS).plus(GRACE));
         }

@@ -17,13 +17,7 @@ public final class WebhookCommand {
     @Command(description = "Add a webhook, or change its URL.")
     void set(@Mixin Api api, @Parameters(paramLabel = "NAME") String name, @Parameters(paramLabel = "URL") String url)
             throws IOException {
-        try {
-            api.run(new Write.PutWebhook(name, url));
-        } catch (IllegalArgumentException e) {
-            throw url.matches("https?://.*")
-                    ? e
-                    : new IllegalArgumentException(url + " is not a URL such as https://host/path", e);
-        }
+        api.run(new Write.PutWebhook(name, url));
         api.note("'stagecast webhook list' shows the secret that signs its posts.");
     }
 

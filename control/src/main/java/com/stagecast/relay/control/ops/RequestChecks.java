@@ -117,12 +117,10 @@ public final class RequestChecks {
         require(
                 text.length() <= MAX_URL_LENGTH && text.matches("[!-~]*"),
                 "a webhook's URL has at most " + MAX_URL_LENGTH + " ASCII characters");
+        require(text.matches("https?://.*"), text + " is not a URL such as https://host/path");
         URI url = URI.create(text);
         require(
-                List.of("http", "https").contains(String.valueOf(url.getScheme()))
-                        && url.getHost() != null
-                        && url.getUserInfo() == null
-                        && url.getPort() <= 0xffff,
+                url.getHost() != null && url.getUserInfo() == null && url.getPort() <= 0xffff,
                 "a webhook's URL is http or https, with a host and no user");
         return text;
     }

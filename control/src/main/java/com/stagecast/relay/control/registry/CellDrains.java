@@ -32,7 +32,7 @@ final class CellDrains {
             throw new RefusedException(
                     Problem.CONFLICT,
                     "no cell but \"" + name + "\" takes listeners, so draining it would cut them all off."
-                            + " Undrain or add another cell first, or send \"force\": true to the API");
+                            + " Undrain or add another cell first, or force it (--force, or \"force\": true)");
         }
     }
 

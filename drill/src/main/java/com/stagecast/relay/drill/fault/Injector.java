@@ -220,7 +220,7 @@ public final class Injector {
                 .map(cells ? Node::cell : Node::name)
                 .distinct()
                 .map(name -> new Write.Drain(
-                        cells ? Write.Target.CELL : Write.Target.NODE, name, drain.fault.forNs() / 2 / Timing.MS))
+                        cells ? Write.Target.CELL : Write.Target.NODE, name, drain.fault.forNs() / 2 / Timing.MS, true))
                 .toList();
     }
 
