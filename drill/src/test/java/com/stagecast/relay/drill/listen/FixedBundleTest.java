@@ -8,6 +8,8 @@ import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers that are told to send one frame a datagram, and have little time to spare. */
 class FixedBundleTest {
@@ -27,12 +29,13 @@ class FixedBundleTest {
         assertThat(show.count("audio_datagrams_total") - datagrams).isOne();
     }
 
-    @Test
-    void aServerThatDiesInABriefSpellOfFullLoadIsLeftAsSoonAsAnyOther() {
+    @ParameterizedTest
+    @ValueSource(ints = {240, 2000})
+    void aServerThatDiesAtFullLoadIsLeftAsSoonAsAnyOther(int fullForMs) {
         SimNode server = serverOfOneListener();
 
         server.process().setLoad(1);
-        show.run(240);
+        show.run(fullForMs);
         show.kill(server);
         show.run(2000);
 

@@ -102,8 +102,7 @@ final class Bundling {
 
     /** Whether the server is all but full with nothing more to gain by bundling, or one frame more was not enough. */
     boolean isExhausted() {
-        boolean atLimit = !hasReserve() || (forced && frames < MAX_FRAMES);
-        return (full && atLimit) || surge.frames() > MAX_FRAMES + 1;
+        return (full && !hasReserve()) || surge.frames() > MAX_FRAMES + 1;
     }
 
     /** Whether large bundles leave it full for longer than a lost neighbour's listeners take to arrive. */
