@@ -77,6 +77,51 @@ Load is also a poor ruler: it barely changes between 22,000 and 49,000 listeners
 
 On a second machine, with AF_XDP at 70 to 73%, the two builds took turns. bf207f0 gave 204 ms with 4,647 frames lost, one void run and one that timed out; 6608c9a gave 258, 142 and 131 ms, the first with 6,175 lost while its host withheld cores.
 
+## Waking up
+
+A quicker host passed 60,000 and 70,000 listeners (79 and 85% of a core) at 130 and 171 ms, with the code that had failed. At 76,000 the drill lost **one frame** in 197 million, just after the pause.
+I nearly put that down to noise. Twelve pauses in one run lost 27,574, with gaps up to 304 ms. Each listener then printed its last eight datagrams at any loss, and there were three causes, all in the half second after the server woke:
+
+| Cause | Who lost frames | Change (378e2f2) |
+|---|---|---|
+| The server's first datagrams hold old frames, and it then spends up to 200 ms on its socket. Its listeners took the first for a recovery, and dismissed their standbys | Its own | A standby rests only once the server has shown its newest frame, and leaves none out |
+| It took its own pause for a silence, and so sent the next frame to all 13,000 for whom it stood by | Everybody else | Only a silence that it was awake for counts |
+| That frame came ahead of the bundle from a listener's own server. Since its sender was busy, the hole was given 30 ms | The same | A hole waits for as long as the other server has promised |
+
+Listeners that are being covered also no longer ping their silent server. My first fix was for a race that I had only reasoned out, and on real sockets it changed nothing: 27,871 lost. The second cause, which I had not thought of, was most of it.
+In simulation, with a pause of 300 ms at 100, 112 and 125% of the test's load:
+
+| | Runs that lost a frame | Worst gap |
+|---|---|---|
+| Before | 17 of 18 | 387 ms |
+| No rest for a busy standby until the server is level; a wait at a skip | 17 of 18, a quarter as many frames | 326 ms |
+| And the second and third changes | 12 of 18 | 325 ms |
+| And a busy standby's frames count as owed by the server | 5 of 18 | 309 ms |
+| In its place, one rule for every rest (kept) | 0 of 36 | 182 ms |
+
+The repeated pauses on real sockets never gave a verdict afterwards. The host had slowed, so 76,000 was far past its capacity (over four frames a datagram), and three runs were void. They lost 2,265, 40,389 and 509 frames, the second with covers rationed.
+
+## Measuring the capacity first
+
+`tools/capacity/run` climbs in steps until the bundle is larger than was asked for. It showed why fixed sizes had been hopeless: within 70 minutes the same six cores held 31,680 and then 22,505 listeners at one frame, with next to no time reported as stolen.
+A trace caught one core at half speed for seconds, and its listeners' gaps of 238 and 255 ms with it. To the drill that is a second fault, which it did not make.
+
+The first series, at b4bf93a. Load is the cores' busy time around the first two faults:
+
+| Path, frames | Capacity found | Drilled at | Load | Worst gap, ms |
+|---|---|---|---|---|
+| UDP, 1 | 22,505 | 80%, 80% | 70%, 87% | 90, 92 |
+| AF_XDP, 1 | 36,800 | 80%, 80% | 96%, 91% | **199, 207** |
+| UDP, 3 | 61,200 | 80%, 80%, 100% | 76%, 74%, 84% | 172, 169, **206** and 1,280 frames lost |
+| AF_XDP, 3 | 66,000, the lowest step | 80%, 80%, 100% | 75%, 56%, 71% | 170, 171, 169 |
+
+**The bundled passes flattered us.** Joins raise the bundle, and it falls back to three only when the load at four is under 71%. So the stairs find that threshold, and 80% of it is the old 70% again. The tool now drills bundles at 100% of its figure.
+It also means that a server between about 80 and 95% keeps a fourth frame, and 20 ms of latency, that it could do without. Probing downwards would cure that, and was not tried.
+
+**The unbundled failure was the product's.** A server with a fixed bundle of one said "busy" after 400 ms over 97%, though it lagged by no more than a frame. In simulation that made 197 to 213 ms in seven kills of eight. Without it they gave 86 to 121 ms, for half as many covers again (3baf0db).
+
+**Spreading the claims** over half a second was no gain. The survivors' worst 100 ms held 19 to 28 ms of reading, against 23 to 36, and they still went to six frames. In simulation the gaps were the same. It was not kept.
+
 ## What it cost in overload
 
 `OverloadTest` gives four servers a third more than they can send. Saying "busy" only when far behind made it collapse into mutual covers (74% played), so a server also says it from five frames on.
@@ -90,4 +135,4 @@ The test then passed, but by its seed. Share of frames played, over many seeds:
 | And a full core raises the bundle before any wave is late (4c3d2a8) | 3 of 36 | 89% |
 
 The last row was a false gain. The test brings its servers to three frames by reporting full load, so under that rule they began the overload at four or five. Begun at three, it gave 7 of 36 and 83%, and it was taken out.
-So about one such overload in five still loses 5 to 17% of ten seconds' frames to covers. A simulated wave there takes 34 ms, forty times a real one, which may be much of the cause.
+So about one such overload in five lost 5 to 17% of ten seconds' frames to covers. Seeds 1 to 36 later gave 2 under 95% at ca7df69 and 1 at 3baf0db, the worst at 74 and 72%. A simulated wave there takes 34 ms, forty times a real one, which may be much of the cause.

@@ -70,6 +70,18 @@ same files trained well at full speed; that the sandbox lets a training run fini
 We feared that the runbook's restart, which can come before the drain's deadline, would leave the new process to exit at
 that deadline. It does not: the server outside the guest, restarted 15 s before its deadline, stayed up.
 
+## Second uses
+
+Each runbook had worked when it was followed once. Following one after another found more:
+
+| Steps | What happened | Change |
+|---|---|---|
+| Back up, replace a member, restore | The catalog lacked the new member, so nobody dialled it. While it led, no slot had a broker, and every health check passed | A member adds itself through the log. A step in the runbook would have left the default broken |
+| Poll presence, remove a dead cell or open a room again, poll | The departed stayed listed, with `missed` false | The cursor holds the room's id, and a cell that has gone means `missed` |
+| Drain one cell, then the other | Everybody was cut off, with exit status 0 | Refused unless forced. The check is before the log, so that old entries replay alike |
+
+A member that is also a broker brings a slot with it, so a restore onto wholly new members leaves more slots than before. They do no harm.
+
 ## The demo's start
 
 Seven JVMs load the same libraries, and on two cores that is nearly all of the wait: a registry member loads 9,300

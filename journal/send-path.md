@@ -1,6 +1,6 @@
 # The send path
 
-A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); the targets for AF_XDP are missed. This is why.
+A voice server's bill is one datagram for each listener. The current figures are in [docs/performance.md](../docs/performance.md); the targets for AF_XDP are missed, and those for UDP are met in some rounds only. This is why.
 
 ## The profile and the floor
 
@@ -44,6 +44,7 @@ The alternating runs against `baseline` do not show these gains above the noise 
 **The peer's listeners matter.** Our first figures for Mumble came from a C load generator with connected sockets, for which the kernel skips a route look-up. With it Mumble cost 8.68 µs on loopback and 10.03 on veth; with the benchmark's own
 listeners, 7.9 to 9.4 and 9.1 to 11.3. Any difference is inside the noise, but the comparison can now be repeated from this repository.
 **So does the day.** Three rounds at 52adff2 gave 1.12, 1.16 and 1.00 times the loop's cost, and for AF_XDP 1.56 to 1.98 and 4.19 to 6.05 times as cheap as Mumble; one at c0c2d14 gave 1.17, 1.67 and 3.82.
+Three at 6608c9a gave 1.15 to 1.29 times the loop, 3.00 to 3.55 for bundled UDP, and 1.65 to 1.97 and 4.47 to 4.99 for AF_XDP. The send path did not change between those and the published rounds.
 **So does the load.** One round with 75,000 datagrams a second for everybody gave 1.19 times the loop's cost, and 1.07, 2.91, 1.72 and 4.48 times as cheap as Mumble (UDP 1 and 3, AF_XDP 1 and 3; send-only 2.93).
 There Mumble was up to 0.8 full and we were about half idle, so the published rounds give each server about three quarters of a core.
 
@@ -72,6 +73,11 @@ Where each listener has an address of its own, the third row is 8.5% (12,000 lis
 - **Not tried:** zero-copy AF_XDP, which veth lacks; and fewer pings, which would lengthen the lease and so P9.
 
 Encrypting once for a room is weighed in [cryptography](cryptography.md).
+
+## A regression that was not there
+
+Three alternating runs showed send-only 9 to 11% dearer than at `baseline`, each time. I blamed the flags that stop the compiler betting on branches. Six runs of each commit, with the bets and without, gave medians of
+1.90 and 1.84 µs at `baseline`, and 1.71 and 1.73 at 3baf0db. So the flags cost nothing here, and the commits had changed places. Three runs that agree can still be the machine.
 
 ## AF_XDP in production
 

@@ -36,4 +36,6 @@ The limit is the machine. At 10,000 rooms on 24 cores, the simulated clients too
 The start is the worst of it: every room's script opens with speech, so for the first seconds all of them talk, which is seven times the steady load, while the listeners join.
 Staggering that might pass, but it would be another scenario. I left it.
 
+On a quicker and quiet host of 32 cores, the unchanged scenario passed at d89ae6c, whose relay was no different: the clients lagged by 45 ms, and the brokers took 2.5 cores.
+
 Not tried: the drill on many hosts, which is the right test. And comfort noise is still dear. Each such frame goes up three times, and is followed by beacons at the pace of speech.
