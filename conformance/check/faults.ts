@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Api } from "./api.js";
 import { type Cluster, type NodeSpec, until } from "./cluster.js";
 import type { Random } from "./random.js";
+import { stayers } from "./record.js";
 import type { Show } from "./show.js";
 
 export const CELLS = ["cell-1", "cell-2", "cell-3"];
@@ -39,12 +40,14 @@ export interface Stage {
 
 export type Target = (stage: Stage) => Promise<string[]> | string[];
 export type Action = (stage: Stage, nodes: string[]) => Promise<void>;
+type Exemption = (stage: Stage, nodes: string[]) => Promise<string[]> | string[];
 
 export interface Plan {
   name: string;
   target: Target;
   action: Action;
-  beyondPromise?: boolean;
+  /** Asked just before the action. */
+  exempt?: Exemption;
   unheard?: boolean;
 }
 
@@ -91,6 +94,22 @@ const brokerAndLeader: Target = async (stage) => [...(await broker(stage)), ...(
 const wholeCell: Target = ({ cluster, random }) => {
   const cell = random.pick(CELLS);
   return cluster.nodes.filter((node) => node.cell === cell).map((node) => node.name);
+};
+
+const everybody: Exemption = ({ show }) => stayers(show.record).map(({ name }) => name);
+
+/** Listeners change cells during a run. Our own know where they sit, and the API says where the SDK's do. */
+const seatedThere: Exemption = async ({ api, room, show }, nodes) => {
+  const names: string[] = [];
+  for (const { name } of stayers(show.record)) {
+    let server = "";
+    await until(`${name} to have a server`, async () => {
+      server = show.listeners.get(name)?.server ?? (await api.find(room, name)).body.server ?? "";
+      return server;
+    });
+    if (nodes.includes(server)) names.push(name);
+  }
+  return names;
 };
 
 const dataOf = (cluster: Cluster, node: string) => join(cluster.dir, "data", node);
@@ -161,11 +180,11 @@ const PLANS: Plan[] = [
   { name: "wipe a directory's leader", target: directoryLeader, action: wipe },
   { name: "roll back a directory's leader", target: directoryLeader, action: rollBack },
   { name: "kill every control node", target: allControl, action: kill },
-  { name: "pause both brokers over a hand-off", target: slotHolders, action: pauseOverHandOff, beyondPromise: true },
+  { name: "pause both brokers over a hand-off", target: slotHolders, action: pauseOverHandOff, exempt: everybody },
 ];
 
 /** It comes last, since the cell's listeners do not come back to feel later faults. */
-const LAST_PLAN: Plan = { name: "kill a whole cell", target: wholeCell, action: kill, beyondPromise: true };
+const LAST_PLAN: Plan = { name: "kill a whole cell", target: wholeCell, action: kill, exempt: seatedThere };
 
 export interface Script {
   handoff: "barrier" | "fast";

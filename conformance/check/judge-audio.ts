@@ -7,6 +7,7 @@ import {
   type Record,
   type Sent,
   type Span,
+  stayers,
   succeeded,
 } from "./record.js";
 import type { Report } from "./report.js";
@@ -111,15 +112,20 @@ function judgeFence(
 
 const stalledMs = (record: Record, span: Span) => record.stalls.reduce((sum, stall) => sum + overlapMs(stall, span), 0);
 
-/** When audio is owed: from each acknowledged grant until the next is asked for, but for faults beyond the promise. */
+/** When audio is owed: from each acknowledged grant until the next is asked for. */
 function owedSpans(record: Record): Span[] {
   const grants = grantsOf(record);
-  let spans = grants.flatMap((grant, index) =>
+  return grants.flatMap((grant, index) =>
     succeeded(grant)
       ? [{ startMs: grant.endMs + FIRST_WORD_MS, endMs: grants[index + 1]?.startMs ?? Number.MAX_VALUE }]
       : [],
   );
-  for (const fault of record.faults.filter(({ beyondPromise }) => beyondPromise)) {
+}
+
+/** The same for one listener, less the faults in which it is exempt. */
+function owedTo(listener: Hearing, record: Record): Span[] {
+  let spans = owedSpans(record);
+  for (const fault of record.faults.filter(({ exempt }) => exempt.includes(listener.name))) {
     spans = spans.flatMap(({ startMs, endMs }) => [
       { startMs, endMs: Math.min(endMs, fault.startMs) },
       { startMs: Math.max(startMs, fault.endMs), endMs },
@@ -129,8 +135,10 @@ function owedSpans(record: Record): Span[] {
 }
 
 function judgeGaps(record: Record, report: Report): void {
-  const owed = owedSpans(record);
-  for (const listener of record.listeners.filter(({ kind }) => kind !== "visitor")) {
+  for (const { name, exempt } of record.faults)
+    if (exempt.length > 0) report.count(`listeners exempt: ${name}`, exempt.length);
+  for (const listener of stayers(record)) {
+    const owed = owedTo(listener, record);
     const times = played(listener).map(({ atMs }) => atMs);
     if (times.length === 0) report.violate("gap", listener.startMs, `${listener.name} heard nothing`);
     for (const [index, startMs] of times.entries()) {
@@ -178,7 +186,7 @@ function judgeDelivery(record: Record, report: Report): void {
     return [{ id: idOf(frame), life, fault: record.faults.find((fault) => overlapMs(fault, life) > 0) }];
   });
   let [allDue, allMissed] = [0, 0];
-  for (const listener of record.listeners.filter(({ kind }) => kind !== "visitor")) {
+  for (const listener of stayers(record)) {
     const plays = played(listener);
     const ids = new Set(plays.map(idOf));
     const hearing = { startMs: plays[0]?.atMs ?? Number.MAX_VALUE, endMs: listener.endMs };

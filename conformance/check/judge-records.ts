@@ -1,6 +1,6 @@
 /** The promises about what was acknowledged. */
 import { isDeepStrictEqual } from "node:util";
-import { type Call, groupBy, type Record, succeeded } from "./record.js";
+import { type Call, groupBy, type Record, stayers, succeeded } from "./record.js";
 import type { Report } from "./report.js";
 
 /** docs/cells.md: an assignment is kept this long after its listener has left. */
@@ -93,10 +93,11 @@ function judgeAssignments(record: Record, report: Report): void {
   }
 }
 
-function judgeFinalState({ final, listeners, calls }: Record, report: Report): void {
+function judgeFinalState(record: Record, report: Report): void {
+  const { final, listeners, calls } = record;
   if (!final) return;
   const endMs = calls.at(-1)?.startMs ?? 0;
-  const seated = listeners.filter(({ kind }) => kind !== "visitor").map(({ name }) => name);
+  const seated = stayers(record).map(({ name }) => name);
   for (const name of seated)
     if (!final.listed.includes(name)) report.violate("whole join", endMs, `${name} listens, unlisted`);
   for (const name of final.listed)

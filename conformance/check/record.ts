@@ -64,8 +64,8 @@ export interface Call extends Span {
 export interface Fault extends Span {
   name: string;
   nodes: string[];
-  /** More is lost than the limit on gaps covers. */
-  beyondPromise: boolean;
+  /** The listeners who lose more than the limit on gaps covers. */
+  exempt: string[];
   /** The documents say that it costs the SDK's listeners no frame. */
   unheard: boolean;
 }
@@ -106,6 +106,8 @@ export const overlapMs = (a: Span, b: Span): number =>
 export const succeeded = (call: Call): boolean => call.status === 200 || call.status === 201;
 export const played = (listener: Hearing): Arrival[] =>
   listener.arrivals.filter((arrival) => arrival.verdict === "play");
+
+export const stayers = (record: Record): Hearing[] => record.listeners.filter(({ kind }) => kind !== "visitor");
 
 export function groupBy<T, K>(items: T[], keyOf: (item: T) => K): Map<K, T[]> {
   const groups = new Map<K, T[]>();

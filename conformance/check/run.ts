@@ -5,7 +5,7 @@ import { Api, roomPath } from "./api.js";
 import { Cluster, until } from "./cluster.js";
 import { CELLS, controlNodes, NODES, type Script, type Stage, takeImages } from "./faults.js";
 import { Random } from "./random.js";
-import { played, type Record, type RoomEvent } from "./record.js";
+import { played, type Record, type RoomEvent, stayers } from "./record.js";
 import { Show } from "./show.js";
 
 const ROOM = "Finale été/決勝 100%";
@@ -130,15 +130,16 @@ class Run {
     const { cluster, api } = this;
     const random = new Random(`${this.seed} faults`);
     const stage: Stage = { cluster, api, show: this.show, room: ROOM, random, handOff: () => this.handOff(random) };
-    for (const { name, target, action, beyondPromise = false, unheard = false } of this.script.plans(random)) {
+    for (const { name, target, action, exempt, unheard = false } of this.script.plans(random)) {
       const nodes = await target(stage);
-      const fault = { name, nodes, beyondPromise, unheard, startMs: nowMs(), endMs: Number.MAX_VALUE };
+      const listeners = (await exempt?.(stage, nodes)) ?? [];
+      const fault = { name, nodes, exempt: listeners, unheard, startMs: nowMs(), endMs: Number.MAX_VALUE };
       this.show.record.faults.push(fault);
       console.log(`${(fault.startMs / 1000).toFixed(1).padStart(7)} s  ${name}: ${nodes.join(", ")}`);
       await action(stage, nodes);
       for (const member of controlNodes(cluster))
         await until(`${member} to catch up`, () => cluster.flag(member, "log_caught_up"));
-      if (beyondPromise) await until("everybody to hear again", () => this.everybodyHears());
+      if (exempt) await until("everybody to hear again", () => this.everybodyHears());
       fault.endMs = nowMs();
       await sleep(BETWEEN_FAULTS_MS / 2);
       if (random.pick([true, false])) await stage.handOff();
@@ -148,8 +149,7 @@ class Run {
   }
 
   private everybodyHears(): boolean {
-    const stayers = this.show.record.listeners.filter((listener) => listener.kind !== "visitor");
-    return stayers.every(
+    return stayers(this.show.record).every(
       ({ arrivals }) => nowMs() - (arrivals.findLast(({ verdict }) => verdict === "play")?.atMs ?? 0) < 200,
     );
   }
@@ -165,7 +165,7 @@ class Run {
       cells.map(({ canary }) => canary),
       CELLS.map(() => "hearing"),
     );
-    const seated = record.listeners.filter(({ kind }) => kind !== "visitor").length;
+    const seated = stayers(record).length;
     this.show.expect(
       "the cells' listeners",
       cells.reduce((sum, cell) => sum + cell.listeners, 0),

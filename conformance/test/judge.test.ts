@@ -20,7 +20,8 @@ function call(kind: Call["kind"], startMs: number, rest: Partial<Call>): Call {
   };
 }
 
-const fault = (unheard: boolean) => ({ name: "", nodes: [], startMs: 390, endMs: 500, beyondPromise: false, unheard });
+const fault = (unheard: boolean) => ({ name: "", nodes: [], startMs: 390, endMs: 500, exempt: [], unheard });
+const deadCell = (exempt: string[]) => ({ ...fault(false), endMs: 1200, exempt });
 
 /** Ana speaks until second 2 under grant 5, and Bo from 2.1 to 4 under grant 7. Lane A's broker changes at second 1. */
 function clean() {
@@ -86,6 +87,21 @@ const PLANTS: [string, Promised[], Plant][] = [
   ["a frame played late", ["age"], ({ change }) => change(194, { atMs: 4381 })],
   ["a gap of 520 ms", ["gap", "delivery"], ({ fan }) => fan.arrivals.splice(20, 25)],
   ["a listener that never hears again", ["gap", "delivery"], ({ fan }) => fan.arrivals.splice(120)],
+  [
+    "a gap in a dead cell",
+    [],
+    ({ fan, record }) => [fan.arrivals.splice(20, 35), record.faults.push(deadCell(["fan"]))],
+  ],
+  [
+    "a gap beside a dead cell",
+    ["gap"],
+    ({ fan, record }) => [fan.arrivals.splice(20, 35), record.faults.push(deadCell(["other"]))],
+  ],
+  [
+    "a gap that outlasts a dead cell",
+    ["gap", "delivery"],
+    ({ fan, record }) => [fan.arrivals.splice(20, 70), record.faults.push(deadCell(["fan"]))],
+  ],
   [
     "a gap in which the checker stalled",
     ["undecided", "delivery"],
