@@ -1,6 +1,6 @@
 # Faults when the servers are nearly full
 
-The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. **It is met at one frame a datagram. At three it is met at about 70% of a core, and not shown at 80%.** The figures are in [docs/performance.md](../docs/performance.md#faults-at-80-of-a-core).
+The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. **It is met at about 75% of a core, and in half of the runs above 80%.** The figures are in [docs/performance.md](../docs/performance.md#faults-near-capacity).
 
 The drill needs six servers: with five, the survivors of one death are at 100% by arithmetic. Three servers to a core were tried first, on six cores in all, and both runs were void, with the clients 2.6 and 4.6 s behind.
 We took 80% of capacity to be 80% of the core, as idle time shows it. That is a little harsher, since a core does not hold at 100%. From second to second a core's load varied by 10 points or more.
@@ -119,6 +119,17 @@ The first series, at b4bf93a. Load is the cores' busy time around the first two 
 It also means that a server between about 80 and 95% keeps a fourth frame, and 20 ms of latency, that it could do without. Probing downwards would cure that, and was not tried.
 
 **The unbundled failure was the product's.** A server with a fixed bundle of one said "busy" after 400 ms over 97%, though it lagged by no more than a frame. In simulation that made 197 to 213 ms in seven kills of eight. Without it they gave 86 to 121 ms, for half as many covers again (3baf0db).
+
+A second series never got past its stairs: the host withheld 50 to 110 core-seconds a run, and no mode held even the lowest step. So the published runs are sized by load after all. On another machine, ca7df69 and 3baf0db took turns:
+
+| | ca7df69 | 3baf0db |
+|---|---|---|
+| UDP, 3 frames, 84 to 88%: frames lost in the pause | 3,774, 4,463, 1,176 | none |
+| The same: worst gap, ms | 251, 255, 176 | 175, 213, 174 |
+| AF_XDP, 1 frame, 74 to 87%: worst gap, ms | 95, 88, 90 | 90, 157, 89 |
+
+The pause is cured. **The change to "busy" is not shown to help on real sockets, and may hurt.** Between 80 and 87% at one frame, two runs of three with it had a gap of about 160 ms, 1 to 2 s after the loss, and none without it did. Each of the two had a stall of the host or the clients
+that could explain it. At 96% it gave 108 ms, where there had been 199. It stays for that and for the simulation, and wants a quiet machine.
 
 **Spreading the claims** over half a second was no gain. The survivors' worst 100 ms held 19 to 28 ms of reading, against 23 to 36, and they still went to six frames. In simulation the gaps were the same. It was not kept.
 
