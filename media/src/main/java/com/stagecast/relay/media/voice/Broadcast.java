@@ -18,9 +18,6 @@ final class Broadcast {
     private static final long USUAL_FRAME_NS = 20 * Timing.MS;
     private static final long LONGEST_FRAME_NS = 120 * Timing.MS;
 
-    /** Every size of bundle divides this but five, which is staggered less evenly. */
-    private static final int PHASES = 12;
-
     /** How late a frame may come from upstream before a beacon goes in its place. */
     private static final long GRACE_NS = 15 * Timing.MS;
 
@@ -51,8 +48,8 @@ final class Broadcast {
 
     private final FanOut fanOut;
     private final Bundling bundling;
+    private final Stagger stagger;
     private final List<Wave> waves = new ArrayList<>();
-    private int nextPhase;
     private long frameNs = USUAL_FRAME_NS;
     private long frameDueNs;
     private long heldNs;
@@ -68,7 +65,7 @@ final class Broadcast {
         this.fanOut = fanOut;
         this.bundling = bundling;
         roomKey = Keys.random(random, Keys.BYTES);
-        nextPhase = random.nextInt(PHASES);
+        stagger = new Stagger(random);
     }
 
     boolean isFeedAlive() {
@@ -88,7 +85,7 @@ final class Broadcast {
             }
         }
         boolean plays = kind != Wave.Kind.STANDING_BY;
-        Wave wave = new Wave(this, kind, plays ? nextPhase++ % PHASES : 0);
+        Wave wave = new Wave(this, kind);
         wave.next = backlog.end();
         wave.dueNs = plays ? nowNs + promiseNs(nowNs) : Long.MAX_VALUE;
         wave.add(seat);
@@ -113,18 +110,22 @@ final class Broadcast {
         feedAlive = true;
         backlog.add(frame, nowNs);
         int bundle = bundle();
-        boolean keepPhases = fanOut.lagNs(nowNs) == 0; // going back to its phase costs a wave a short bundle
+        boolean hasTime = fanOut.isUpToDate(nowNs);
         for (int i = 0; i < waves.size(); i++) {
             Wave wave = waves.get(i);
             if (wave.kind == Wave.Kind.STANDING_BY) {
                 if (onset) {
                     fanOut.enqueue(wave, nowNs);
                 }
-            } else if (backlog.end() - wave.next >= bundle
-                    || (keepPhases && (backlog.end() + wave.phase) % bundle == 0)) {
+            } else if (backlog.end() - wave.next >= bundle) {
                 fanOut.enqueue(wave, nowNs);
             } else {
                 wave.dueNs = Math.min(wave.dueNs, nowNs + holdNs());
+            }
+        }
+        if (hasTime && bundle > 1) {
+            for (Wave early; (early = stagger.early(waves, backlog.end(), bundle)) != null; ) {
+                fanOut.enqueue(early, nowNs);
             }
         }
     }
@@ -232,9 +233,7 @@ final class Broadcast {
                 fanOut.startBody(),
                 feedAlive,
                 fanOut.isBusy(nowNs),
-                promiseNs == 0
-                        ? 0
-                        : ms(Math.max(promiseNs + fanOut.lagNs(nowNs), bundling.isTight() ? TIGHT_PROMISE_NS : 0)),
+                promiseNs == 0 ? 0 : ms(Math.max(promiseNs + fanOut.lagNs(nowNs), leastPromiseNs())),
                 ms(holdNs()),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
@@ -263,6 +262,10 @@ final class Broadcast {
 
     private long promiseNs(long nowNs) {
         return isLull(nowNs) ? LULL_BEACON_NS : bundle() * frameNs + GRACE_NS;
+    }
+
+    private long leastPromiseNs() {
+        return bundling.isTight() && bundling.frames() >= Bundling.MAX_FRAMES ? TIGHT_PROMISE_NS : 0;
     }
 
     private boolean isLull(long nowNs) {

@@ -69,9 +69,9 @@ final class Bundling {
         return frames < Ceiling.MOST_FRAMES;
     }
 
-    /** Whether it bundles, and the listeners of a lost neighbour would put it behind for a moment. */
+    /** Whether the listeners of a lost neighbour would put it behind for a moment. */
     boolean isTight() {
-        return frames >= MAX_FRAMES && load > RAISE_ABOVE_LOAD;
+        return load > RAISE_ABOVE_LOAD;
     }
 
     /** A wave has waited much too long. */

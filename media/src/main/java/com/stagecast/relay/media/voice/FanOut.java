@@ -16,6 +16,9 @@ final class FanOut {
     /** A hiccup is over by itself before a wave has waited this long. */
     private static final long LATE_WAIT_NS = 35 * Timing.MS;
 
+    /** Leaves requests a third of the core at most. Every listener whose promise is broken would add one more. */
+    private static final int LATE_SLICE = 8 * Wave.CAPACITY;
+
     /** What larger bundles make up within a pass or two. */
     private static final long SLIGHT_LAG_NS = 40 * Timing.MS;
 
@@ -65,9 +68,10 @@ final class FanOut {
         }
     }
 
-    /** Sends about one full wave's worth, and says whether more is waiting. */
+    /** Sends about one full wave's worth, or several if they are late, and says whether more is waiting. */
     boolean sendSlice() {
-        for (int sent = 0; sent < Wave.CAPACITY; ) {
+        int slice = longestWaitNs(env.nowNs()) > LATE_WAIT_NS ? LATE_SLICE : Wave.CAPACITY;
+        for (int sent = 0; sent < slice; ) {
             Wave wave = playing.isEmpty() ? standingBy.poll() : playing.poll();
             if (wave == null) {
                 return false;
@@ -81,6 +85,16 @@ final class FanOut {
             sent += wave.seats.size();
         }
         return !playing.isEmpty() || !standingBy.isEmpty();
+    }
+
+    /** Whether no wave is left over from an earlier frame. */
+    boolean isUpToDate(long nowNs) {
+        return longestWaitNs(nowNs) < USUAL_WAIT_NS;
+    }
+
+    private long longestWaitNs(long nowNs) {
+        Wave oldest = playing.peek();
+        return oldest == null ? 0 : nowNs - oldest.queuedNs;
     }
 
     private void noteWait(long waitNs, long nowNs) {

@@ -27,6 +27,9 @@ final class RemoteSeat extends Seat {
     /** Requests for cover that come closer together than this get one answer. */
     private static final long SAME_COVER_NS = 20 * Timing.MS;
 
+    /** A server that lags gets repeats because its answer was slow, and answering those too would keep it slow. */
+    private static final long SAME_COVER_WHEN_LATE_NS = 150 * Timing.MS;
+
     final Session session;
     final long tagHigh;
     final long tagLow;
@@ -180,12 +183,16 @@ final class RemoteSeat extends Seat {
         if (!mayPlay(nowNs)) {
             // An answer would bring the next request at once.
             server.env.counters().dropped("cover_while_congested").increment();
-        } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
+        } else if (nowNs - (coverEndNs - coverNs) >= sameCoverNs(nowNs)) {
             coverEndNs = nowNs + coverNs;
             place(nowNs);
             catchUp(cover.after(), Mark.LAST, nowNs);
             server.env.counters().get("covers_total").increment();
         }
+    }
+
+    private long sameCoverNs(long nowNs) {
+        return server.fanOut.lagNs(nowNs) > 0 ? SAME_COVER_WHEN_LATE_NS : SAME_COVER_NS;
     }
 
     /** A second stream for everybody would keep a full network full, so it is then rationed. */

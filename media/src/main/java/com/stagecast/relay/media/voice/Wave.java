@@ -15,9 +15,6 @@ final class Wave {
     final Broadcast broadcast;
     final Kind kind;
 
-    /** Staggers bundles: a wave is due when the frame count plus its phase divides by the size of a bundle. */
-    final int phase;
-
     final List<RemoteSeat> seats = new ArrayList<>();
 
     /** In the order of the seats. Standbys are sent to too seldom to be worth a copy. */
@@ -41,10 +38,9 @@ final class Wave {
         STANDING_BY
     }
 
-    Wave(Broadcast broadcast, Kind kind, int phase) {
+    Wave(Broadcast broadcast, Kind kind) {
         this.broadcast = broadcast;
         this.kind = kind;
-        this.phase = phase;
         recipients = kind == Kind.STANDING_BY ? null : new Recipients();
     }
 

@@ -204,6 +204,11 @@ final class Line {
         return promising && nowNs - audioNs < Timing.MAX_AGE_NS;
     }
 
+    /** Whether it is playing, and keeps its promises. */
+    boolean isServing(long nowNs) {
+        return isPlaying(nowNs) && isSound(nowNs);
+    }
+
     /** What it sent to our old address says nothing about the link. */
     void onChallenge(long nonce) {
         promising = false;

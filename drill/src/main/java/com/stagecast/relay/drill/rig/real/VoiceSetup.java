@@ -41,7 +41,11 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
     }
 
     Jvm pin(Jvm jvm, int rank) {
-        return isPinned() ? jvm.under(new Cpus(List.of(cpus.numbers().get(rank % cpus.count()))).pin()) : jvm;
+        if (!isPinned()) {
+            return jvm;
+        }
+        Cpus core = new Cpus(List.of(cpus.numbers().get(rank % cpus.count())));
+        return jvm.with("-XX:ActiveProcessorCount=1").under(core.pin());
     }
 
     boolean isPinned() {
