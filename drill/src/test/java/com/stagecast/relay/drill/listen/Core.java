@@ -36,7 +36,7 @@ final class Core {
         this.audioCostNs = audioCostNs;
         world = show.world;
         process = server.process();
-        machine = server.machine(Machine.class);
+        machine = show.machineOf(server);
         show.cores.put(process.address(), this);
         measureLoad();
     }

@@ -3,9 +3,6 @@ package com.stagecast.relay.drill.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.sim.SimNode;
-import com.stagecast.relay.media.voice.VoiceOptions;
-import com.stagecast.relay.media.voice.VoiceServer;
-import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,10 +41,7 @@ class FixedBundleTest {
     }
 
     private SimNode serverOfOneListener() {
-        for (SimNode node : show.cluster.nodes(Role.VOICE)) {
-            node.process().run(new VoiceServer(node.context(), new VoiceOptions(1)));
-        }
-        show.run(3000);
+        show.fixBundle(1);
         List<Phone> crowd = show.seat(1, 20);
         return show.serverOf(crowd.getFirst());
     }

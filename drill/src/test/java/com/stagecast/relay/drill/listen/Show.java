@@ -9,7 +9,10 @@ import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.media.voice.VoiceOptions;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -46,6 +49,7 @@ final class Show {
     final Map<Address, Phone> byAddress = new HashMap<>();
 
     final Map<Address, Core> cores = new HashMap<>();
+    private final Map<SimNode, Machine> fixed = new HashMap<>();
 
     /** Sees every datagram first, and loses those for which it is true. */
     Filter loses = (_, _, _) -> false;
@@ -134,6 +138,18 @@ final class Show {
         assertThat(crowd).allMatch(phone -> phone.machine.state() == ListenerState.LISTENING);
         crowd.forEach(Phone::startCounting);
         return crowd;
+    }
+
+    /** Starts every voice server afresh, told to put this many frames in a datagram. */
+    void fixBundle(int frames) {
+        for (SimNode node : cluster.nodes(Role.VOICE)) {
+            fixed.put(node, node.process().run(new VoiceServer(node.context(), new VoiceOptions(frames))));
+        }
+        run(3000);
+    }
+
+    Machine machineOf(SimNode server) {
+        return fixed.getOrDefault(server, server.machine(Machine.class));
     }
 
     /** Lets the crowd join servers that report a full load, puts those on slow cores, and starts the figures afresh. */

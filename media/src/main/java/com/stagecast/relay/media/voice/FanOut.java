@@ -16,8 +16,8 @@ final class FanOut {
     /** A hiccup is over by itself before a wave has waited this long. */
     private static final long LATE_WAIT_NS = 35 * Timing.MS;
 
-    /** Leaves requests a third of the core at most. Every listener whose promise is broken would add one more. */
-    private static final int LATE_SLICE = 8 * Wave.CAPACITY;
+    /** Late waves go ahead of requests, since each broken promise brings one more. A tenth of them take under 10 ms. */
+    private static final int LATE_SLICES = 10;
 
     /** What larger bundles make up within a pass or two. */
     private static final long SLIGHT_LAG_NS = 40 * Timing.MS;
@@ -41,6 +41,7 @@ final class FanOut {
     private final Queue<Wave> standingBy = new ArrayDeque<>();
     private final AudioCipher cipher = new AudioCipher();
     private final Writer body = new Writer();
+    private final Counter listeners;
     private final Counter deliveries;
     private final Counter datagrams;
     private final Counter beacons;
@@ -52,6 +53,7 @@ final class FanOut {
     FanOut(Env env, Bundling bundling) {
         this.env = env;
         this.bundling = bundling;
+        listeners = env.counters().get("listeners");
         deliveries = env.counters().get("deliveries_total");
         datagrams = env.counters().get("audio_datagrams_total");
         skipped = env.counters().dropped("no_time_to_send");
@@ -70,7 +72,8 @@ final class FanOut {
 
     /** Sends about one full wave's worth, or several if they are late, and says whether more is waiting. */
     boolean sendSlice() {
-        int slice = longestWaitNs(env.nowNs()) > LATE_WAIT_NS ? LATE_SLICE : Wave.CAPACITY;
+        boolean late = longestWaitNs(env.nowNs()) > LATE_WAIT_NS;
+        long slice = Math.max(Wave.CAPACITY, late ? listeners.value() / LATE_SLICES : 0);
         for (int sent = 0; sent < slice; ) {
             Wave wave = playing.isEmpty() ? standingBy.poll() : playing.poll();
             if (wave == null) {
