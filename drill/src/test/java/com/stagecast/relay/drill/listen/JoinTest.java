@@ -250,6 +250,27 @@ class JoinTest {
         assertThat(show.count("listeners")).isEqualTo(1);
     }
 
+    @Test
+    void aReplacedDeviceThatMissesTheWordLearnsItWithoutTakingItsStandbysSeat() {
+        Show show = new Show(1, 2, 9);
+        Phone first = join(show, show.token("ann"));
+        show.run(2000);
+        first.startCounting();
+        Address server = show.serverOf(first).process().address();
+        show.loses = (from, to, datagram) ->
+                from.equals(server) && to.equals(first.process.address()) && datagram[0] == Datagram.SEALED;
+
+        join(show, show.token("ann"));
+        while (show.count("ended_total:replaced") == 0) {
+            show.run(5);
+        }
+        show.loses = (_, _, _) -> false;
+        show.run(1000);
+
+        assertThat(first.machine.cause()).isEqualTo(Cause.REPLACED);
+        assertThat(first.moves).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRemovedListenerIsToldAndCannotComeBack(boolean missesTheWord) {

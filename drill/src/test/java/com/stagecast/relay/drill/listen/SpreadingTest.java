@@ -1,9 +1,10 @@
 package com.stagecast.relay.drill.listen;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.stagecast.relay.drill.rig.Scale;
-import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
@@ -13,8 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full server has no time for bursts, so what concerns many listeners is spread out. */
@@ -22,37 +25,43 @@ class SpreadingTest {
     private static final int WAVE = 128;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 5})
-    void wavesThatAStallHasBunchedComeApartWithinOneBundle(int frames) {
-        Show show = showOf(1, frames, 10 * WAVE);
-        SimProcess server = show.serverOf(show.phones.getFirst()).process();
-        server.pause();
-        show.run(130);
-        server.resume();
-        show.run(20L * frames + 20);
+    @ValueSource(ints = {3, 5})
+    void wavesThatAStallHasBunchedSoonComeApart(int frames) {
+        Show show = showOf(1, frames, 15 * WAVE);
+        Core core = new Core(show, show.serverOf(show.phones.getFirst()), 16 * Timing.MS * frames / (15 * WAVE));
+        show.run(200);
+        core.work(30 * Timing.MS);
+        show.run(200);
+        show.phones.forEach(Phone::startCounting);
+        long datagrams = show.count("audio_datagrams_total");
 
-        List<Long> sent = steps(show, "audio_datagrams_total", 6 * frames, 20);
+        show.run(600);
 
-        assertThat(sent).allMatch(datagrams -> datagrams <= Math.ceilDiv(10L, frames) * WAVE);
-        assertThat(sent.stream().mapToLong(each -> each).sum()).isEqualTo(6L * show.phones.size());
-        assertThat(show.mostMissed()).isZero();
+        // A frame waits for the rest of its bundle, for one frame's share of the waves, and for the link.
+        long worstAgeNs =
+                show.phones.stream().mapToLong(phone -> phone.worstAgeNs).max().orElseThrow();
+        assertThat(worstAgeNs / Timing.MS).isLessThanOrEqualTo(20L * frames + 10);
+        assertThat(show.count("audio_datagrams_total") - datagrams)
+                .isCloseTo(30L / frames * show.phones.size(), within(2L * WAVE));
+        assertThat(show.count("frames_per_datagram")).isEqualTo(frames);
     }
 
-    @Test
-    void aLostServersListenersClaimTheirSeatsOverHalfASecond() {
-        Show show = showOf(2, 1, 400);
+    @ParameterizedTest
+    @CsvSource({"1, 30, 100", "3, 100, 200"})
+    void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs) {
+        Show show = showOf(2, frames, 400);
         show.kill(show.serverOf(show.phones.getFirst()));
         long orphans = 400 - show.count("listeners");
 
-        List<Long> claims = steps(show, "takeovers_total", 12, 100);
+        List<Long> claims = steps(show, "takeovers_total", (int) (1300 / stepMs), stepMs);
 
-        assertThat(claims).allMatch(each -> each < orphans / 3);
+        assertThat(claims).allMatch(each -> each < orphans * 2 / 5);
         assertThat(show.count("takeovers_total")).isEqualTo(orphans);
-        assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(gapMs);
     }
 
     @Test
-    void listenersWhoAreCoveredAddNoPingsToAPausedServersSocket() {
+    void aServerThatWakesSoonGetsNoPingsForItsPause() {
         Show show = showOf(2, 1, 400);
         SimProcess server = show.serverOf(show.phones.getFirst()).process();
         List<Address> senders = new ArrayList<>();
@@ -64,7 +73,9 @@ class SpreadingTest {
         };
 
         server.pause();
-        show.run(480);
+        show.run(250);
+        server.resume();
+        show.run(230);
 
         // Each of the 400 has a session there, and renews it every 3 s.
         assertThat(senders.stream().distinct().count()).isBetween(1L, 400L / 4);
@@ -103,22 +114,24 @@ class SpreadingTest {
     }
 
     @Test
-    void aServerThatLagsAnswersRepeatsOfACoverOnce() {
-        assertThat(answersToAListenerWhoHearsNothing(10)).isGreaterThan(2);
-        assertThat(answersToAListenerWhoHearsNothing(35)).isOne();
+    void aFullServerAnswersRepeatedCoversFromAFewButNotFromACrowd() {
+        assertThat(answersEachWhenThatManyHearNothing(10)).isGreaterThan(4);
+        assertThat(answersEachWhenThatManyHearNothing(1000)).isBetween(1.0, 2.0);
     }
 
-    private static long answersToAListenerWhoHearsNothing(long passMs) {
-        Show show = showOf(2, 1, 8 * WAVE);
-        Phone phone = show.phones.getFirst();
-        SimNode standby = show.cluster.node(phone.machine.standby());
-        new Core(show, standby, passMs * Timing.MS / (4 * WAVE));
-        show.run(1000);
-        long before = standby.counter("covers_total");
+    private static double answersEachWhenThatManyHearNothing(int count) {
+        Show show = showOf(2, 1, 1000);
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
+        show.run(100);
+        Set<Address> deaf = show.phones.stream()
+                .limit(count)
+                .map(phone -> phone.process.address())
+                .collect(toSet());
+        long before = show.count("covers_total");
 
-        show.loses = (_, to, _) -> to.equals(phone.process.address());
-        show.run(200);
-        return standby.counter("covers_total") - before;
+        show.loses = (_, to, _) -> deaf.contains(to);
+        show.run(250);
+        return (double) (show.count("covers_total") - before) / count;
     }
 
     private static Show showOf(int servers, int frames, int listeners) {

@@ -16,7 +16,7 @@ final class FanOut {
     /** A hiccup is over by itself before a wave has waited this long. */
     private static final long LATE_WAIT_NS = 35 * Timing.MS;
 
-    /** Late waves go ahead of requests, since each broken promise brings one more. A tenth of them take under 10 ms. */
+    /** Late waves go ahead of requests, since each broken promise brings one more. A tenth of them take 10 ms or so. */
     private static final int LATE_SLICES = 10;
 
     /** What larger bundles make up within a pass or two. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.door.Door;
@@ -42,6 +43,11 @@ final class RemoteListeners implements Guests {
     /** Long enough to read a full socket buffer. */
     private static final long BACKLOG_NS = 150 * Timing.MS;
 
+    /** About 2% of a core, which is ample for answers that were lost. */
+    private static final long COVER_AGAIN_NS = Timing.SECOND / 2000;
+
+    private static final int COVERS_AGAIN_AT_ONCE = 200;
+
     final Env env;
     final Seats seats;
     final FanOut fanOut;
@@ -54,6 +60,7 @@ final class RemoteListeners implements Guests {
     private final Long2ObjectMap<RemoteSeat> bySession = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Farewell> farewells = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
+    private final Allowance coversAgain = new Allowance(COVER_AGAIN_NS, COVERS_AGAIN_AT_ONCE * COVER_AGAIN_NS);
     private long steppedNs;
     private long backlogUntilNs;
 
@@ -146,6 +153,11 @@ final class RemoteListeners implements Guests {
     /** After a stall, what is in the socket may be from listeners who have long gone. Those who have not ask again. */
     boolean isReadingBacklog(long nowNs) {
         return nowNs - steppedNs > STALL_NS || nowNs < backlogUntilNs;
+    }
+
+    /** A crowd repeats its requests when a full server is slow to answer, and answering those would keep it slow. */
+    boolean mayCoverAgain(long nowNs) {
+        return !fanOut.bundling.isTight() || coversAgain.trySpend(nowNs);
     }
 
     void step(long nowNs) {

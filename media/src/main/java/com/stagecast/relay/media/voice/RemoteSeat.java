@@ -27,9 +27,6 @@ final class RemoteSeat extends Seat {
     /** Requests for cover that come closer together than this get one answer. */
     private static final long SAME_COVER_NS = 20 * Timing.MS;
 
-    /** A server that lags gets repeats because its answer was slow, and answering those too would keep it slow. */
-    private static final long SAME_COVER_WHEN_LATE_NS = 150 * Timing.MS;
-
     final Session session;
     final long tagHigh;
     final long tagLow;
@@ -180,25 +177,20 @@ final class RemoteSeat extends Seat {
 
     private void onCover(Request.Cover cover, long nowNs) {
         long coverNs = Request.COVER_MS * Timing.MS;
-        if (!mayPlay(nowNs)) {
-            // An answer would bring the next request at once.
+        boolean plays = wave != null && wave.kind != Wave.Kind.STANDING_BY;
+        if (!plays && !server.fanOut.congestion.mayCover(nowNs)) {
+            // A second stream for everybody would keep a full network full, and an answer would bring the next request.
             server.env.counters().dropped("cover_while_congested").increment();
-        } else if (nowNs - (coverEndNs - coverNs) >= sameCoverNs(nowNs)) {
+        } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
             coverEndNs = nowNs + coverNs;
             place(nowNs);
-            catchUp(cover.after(), Mark.LAST, nowNs);
-            server.env.counters().get("covers_total").increment();
+            if (!plays || server.mayCoverAgain(nowNs)) {
+                catchUp(cover.after(), Mark.LAST, nowNs);
+                server.env.counters().get("covers_total").increment();
+            } else {
+                server.env.counters().dropped("cover_answered_before").increment();
+            }
         }
-    }
-
-    private long sameCoverNs(long nowNs) {
-        return server.fanOut.lagNs(nowNs) > 0 ? SAME_COVER_WHEN_LATE_NS : SAME_COVER_NS;
-    }
-
-    /** A second stream for everybody would keep a full network full, so it is then rationed. */
-    private boolean mayPlay(long nowNs) {
-        boolean plays = wave != null && wave.kind != Wave.Kind.STANDING_BY;
-        return plays || server.fanOut.congestion.mayCover(nowNs);
     }
 
     private void onQueueReport(int queuedMs, long nowNs) {

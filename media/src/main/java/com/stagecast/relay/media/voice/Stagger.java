@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads a room's bundles evenly over its frames. Each frame has a share of the waves, and those that have waited
- * longest take it. So waves that a stall has bunched together come apart within one bundle, in time that was free.
+ * longest take it. So waves that a stall has bunched together come apart again, in time that was free.
  */
 final class Stagger {
     /** Every size of bundle divides this. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Listeners of one room who are sent the same body, one after another. A wave is the unit of encryption and of
- * staggering, and the longest that the server sends without reading its socket.
+ * staggering, and what a server that is on time sends between two looks at its socket.
  */
 final class Wave {
     /** Under a millisecond of sending. */

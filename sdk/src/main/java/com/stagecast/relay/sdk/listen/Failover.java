@@ -14,8 +14,10 @@ final class Failover {
     private static final long TAKE_OVER_AFTER_NS = 500 * Timing.MS;
     private static final long FAILED_AFTER_NS = 60 * Timing.MS;
 
-    /** A lost server's listeners are all hearing by then, and their claims in one burst would hold up the standbys' audio. */
-    private static final long SCATTER_CLAIMS_NS = 500 * Timing.MS;
+    /** A lost server's claims in one burst would hold up the standbys' audio. A server that bundles has more listeners. */
+    private static final long SCATTER_CLAIMS_NS = 150 * Timing.MS;
+
+    private static final long SCATTER_BUNDLED_CLAIMS_NS = 500 * Timing.MS;
 
     /** Where both servers lose datagrams, a shorter run of them says nothing about which is the better. */
     private static final int DATAGRAMS_BEYOND_LUCK = 12;
@@ -124,12 +126,13 @@ final class Failover {
                 && server.missedNs() - Math.max(standby.soundSinceNs(), standby.missedNs()) >= beyondLuckNs) {
             return true;
         }
-        long scatterNs = Math.floorMod(standby.id, SCATTER_CLAIMS_NS);
+        long scatterNs =
+                Math.floorMod(standby.id, standby.holdNs() == 0 ? SCATTER_CLAIMS_NS : SCATTER_BUNDLED_CLAIMS_NS);
         long proofNs =
                 standby.isBusy() ? beyondLuckNs + scatterNs : gate.isLossy(nowNs) ? beyondLuckNs : FAILED_AFTER_NS;
         boolean failed = failedSinceNs != 0 && nowNs - failedSinceNs >= proofNs;
         return failed
-                ? nowNs - standby.soundSinceNs() >= TAKE_OVER_AFTER_NS + scatterNs
+                ? nowNs - Math.max(standby.soundSinceNs(), doubtedNs + scatterNs) >= TAKE_OVER_AFTER_NS
                 : nowNs - Math.max(levelNs, standby.soundSinceNs()) >= TAKE_OVER_FROM_LAGGARD_NS;
     }
 
@@ -246,14 +249,13 @@ final class Failover {
             doubtedNs = nowNs;
             coverAfresh();
         }
-        boolean covered = standby != null && standby.isServing(nowNs);
-        if (server != null && !covered && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
+        if (server != null && !server.isSound(nowNs) && !server.isUnfed(nowNs)) {
             // A ping finds out whether our address has changed or our seat has ended. But a server that is merely
-            // late must not get thousands of them, and a standby notices a new address just as well.
+            // late or paused must not get thousands of them, so with a standby it is not set before its time.
             boolean alone = standby == null || standby.keys() == null;
             long waitNs = (alone ? PING_ALONE_AFTER_NS : PING_AFTER_NS) * (server.isBusy() ? 2 : 1);
             long scatteredNs = server.promisedByNs() + waitNs + Math.floorMod(server.id, waitNs);
-            if (alone || nowNs >= scatteredNs) { // a ping that is set now would go even if the cover came first
+            if (alone || nowNs >= scatteredNs) {
                 server.pingBy(Math.max(scatteredNs, server.pongedNs() + PING_AGAIN_AFTER_NS));
             }
         }

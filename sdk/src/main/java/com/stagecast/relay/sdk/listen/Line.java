@@ -55,7 +55,7 @@ final class Line {
     private static final long LEAKY_ABOVE_NS = 6 * FORGIVE_FRAME_NS;
     private static final long FORGIVE_ALL_NS = 2 * Timing.SECOND;
 
-    /** Loss comes in runs of datagrams, and a claim for a seat has to outlast one before the cover runs out. */
+    /** Loss comes in runs of datagrams, and a claim for a seat has to outlast one before the last cover runs out. */
     private static final long CLAIM_AGAIN_NS = 30 * Timing.MS;
 
     final long id;
@@ -202,11 +202,6 @@ final class Line {
     /** Whether it is sending us every frame, as a standby does only while it covers. */
     boolean isPlaying(long nowNs) {
         return promising && nowNs - audioNs < Timing.MAX_AGE_NS;
-    }
-
-    /** Whether it is playing, and keeps its promises. */
-    boolean isServing(long nowNs) {
-        return isPlaying(nowNs) && isSound(nowNs);
     }
 
     /** What it sent to our old address says nothing about the link. */

@@ -56,7 +56,7 @@ final class Lines {
     /** When the server or the standby, whichever this line is not, is next to play. 0 if it is not playing. */
     long promisedByAnotherNs(Line line, long nowNs) {
         Line other = line == server ? standby : server;
-        return other != null && other.isServing(nowNs) ? other.promisedByNs() : 0;
+        return other != null && other.isPlaying(nowNs) && other.isSound(nowNs) ? other.promisedByNs() : 0;
     }
 
     /** Makes a line the server. The listener has no standby until that names one. */
