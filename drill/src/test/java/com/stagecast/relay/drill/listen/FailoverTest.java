@@ -46,6 +46,26 @@ class FailoverTest {
         }
     }
 
+    /** Its beacons are still in time where its frames would not be, and the standby's first frame may be lost. */
+    @Test
+    void aServerThatTurnsSlowInAPauseIsNotTrustedForItsBeacons() {
+        Show show = new Show(1, 2, 1);
+        Phone phone = show.seat(1, 20).getFirst();
+        show.talking = false;
+        show.run(500);
+        show.impose(show.serverOf(phone), Show.delayed(370));
+        show.run(1200);
+
+        show.loses = (_, to, _) -> to.equals(phone.process.address());
+        show.talking = true;
+        show.run(30);
+        show.loses = (_, _, _) -> false;
+        show.run(3000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
+        assertThat(show.mostMissed()).isZero();
+    }
+
     @ParameterizedTest
     @EnumSource
     void aNearListenerHearsAtMost100MsOfGapAndLosesNoFrame(Loss loss) {

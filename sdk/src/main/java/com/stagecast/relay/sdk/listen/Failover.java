@@ -187,10 +187,13 @@ final class Failover {
         return inDoubt && mayRest ? Math.min(dueNs, soundAgainNs + TRUST_AGAIN_AFTER_NS) : dueNs;
     }
 
-    /** A server that wakes from a pause keeps its promises with old frames, and skips others, until it has read its socket. */
+    /**
+     * A server that wakes from a pause keeps its promises with old frames, and skips others, until it has read its socket.
+     * A slow one keeps them with beacons, for as long as nobody speaks.
+     */
     private static boolean hasCaughtUp(Line server, Line standby, long nowNs) {
-        boolean onlyStandbyIsWhole = server.skips() && standby.isPlaying(nowNs) && !standby.skips();
-        return !standby.newest.isAfter(server.newest) && !onlyStandbyIsWhole;
+        boolean worse = (server.skips() && !standby.skips()) || (server.isSlow() && !standby.isSlow());
+        return !standby.newest.isAfter(server.newest) && !(worse && standby.isPlaying(nowNs));
     }
 
     /**

@@ -131,7 +131,7 @@ final class Gate {
             announced = missedOne ? head.previous() : announced;
         }
         from.seen = head.previous().isAfter(from.seen) ? head.previous() : from.seen;
-        from.onAudio(head, stampUs, inTime, nowNs);
+        from.onAudio(head, stampUs, nowNs - sentNs, inTime, nowNs);
     }
 
     boolean hasNext(long nowNs) {

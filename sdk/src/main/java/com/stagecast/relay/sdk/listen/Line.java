@@ -104,6 +104,7 @@ final class Line {
     private boolean hasSounded;
     private boolean busy;
     private boolean late;
+    private boolean slow;
     private boolean skips;
 
     /** Dials a voice server of the cluster: the named one, or whichever has the address if the name is empty. */
@@ -247,6 +248,11 @@ final class Line {
         return late;
     }
 
+    /** Whether that datagram took so long that only a beacon could count on being in time. */
+    boolean isSlow() {
+        return slow;
+    }
+
     /** Whether that datagram gave up on the frames before its own. */
     boolean skips() {
         return skips;
@@ -328,7 +334,7 @@ final class Line {
     }
 
     /** Notes an audio datagram. One that was overtaken or replayed says nothing of the present. */
-    void onAudio(AudioHead head, long datagramStampUs, boolean inTime, long nowNs) {
+    void onAudio(AudioHead head, long datagramStampUs, long delayNs, boolean inTime, long nowNs) {
         if (datagramStampUs <= stampUs) {
             return;
         }
@@ -339,6 +345,7 @@ final class Line {
         promising = head.nextMs() > 0;
         busy = head.busy();
         late = !inTime;
+        slow = delayNs >= Jam.SLOW_NS;
         skips = head.previous().equals(Mark.NONE);
         if (inTime) {
             soundSinceNs = isSound(nowNs) ? soundSinceNs : nowNs;
