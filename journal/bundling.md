@@ -12,8 +12,8 @@ pay for it. Simulation, 20 ms links, 80-byte frames; `Comparisons` at e873d35.
 So an idle server does not bundle. It steps up every 200 ms while its load is over 70%, and down only after 3 s in which
 the lower step would have stayed under 55%: a pause for breath idles any server.
 
-Listeners sit in waves of 128, each with its own phase, so a third of them are served on each frame. A wave is also the
-longest that the server sends without reading its socket. Each datagram states when the next is due, so a change of step
+Listeners sit in waves of 128, and a third of them are served on each frame: at first by a fixed phase, now
+[by their wait](a-lost-neighbours-burst.md). A server that is on time reads its socket after each wave. Each datagram states when the next is due, so a change of step
 alarms nobody.
 
 Three was first a hard limit. A server that fell behind then sent its oldest three frames, which had expired on arrival.

@@ -1,6 +1,6 @@
 # Faults when the servers are nearly full
 
-The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. **It is met at about 75% of a core, and in half of the runs above 80%.** The figures are in [docs/performance.md](../docs/performance.md#faults-near-capacity).
+The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. The work below met it at about 75% of a core, and in half of the runs above 80%; [the rest](a-lost-neighbours-burst.md) came later. The figures are in [docs/performance.md](../docs/performance.md#faults-near-capacity).
 
 The drill needs six servers: with five, the survivors of one death are at 100% by arithmetic. Three servers to a core were tried first, on six cores in all, and both runs were void, with the clients 2.6 and 4.6 s behind.
 We took 80% of capacity to be 80% of the core, as idle time shows it. That is a little harsher, since a core does not hold at 100%. From second to second a core's load varied by 10 points or more.
@@ -131,7 +131,7 @@ A second series never got past its stairs: the host withheld 50 to 110 core-seco
 The pause is cured. **The change to "busy" is not shown to help on real sockets, and may hurt.** Between 80 and 87% at one frame, two runs of three with it had a gap of about 160 ms, 1 to 2 s after the loss, and none without it did. Each of the two had a stall of the host or the clients
 that could explain it. At 96% it gave 108 ms, where there had been 199. It stays for that and for the simulation, and wants a quiet machine.
 
-**Spreading the claims** over half a second was no gain. The survivors' worst 100 ms held 19 to 28 ms of reading, against 23 to 36, and they still went to six frames. In simulation the gaps were the same. It was not kept.
+**Spreading the claims** over half a second was no gain. The survivors' worst 100 ms held 19 to 28 ms of reading, against 23 to 36, and they still went to six frames. In simulation the gaps were the same. It was not kept then, and [came back](a-lost-neighbours-burst.md) once the other bursts were gone.
 
 ## What it cost in overload
 

@@ -25,6 +25,23 @@ class SpreadingTest {
     private static final int WAVE = 128;
 
     @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void wavesAreEvenAgainWithinOneBundleOfAPause(int frames) {
+        Show show = showOf(1, frames, 10 * WAVE);
+        SimProcess server = show.serverOf(show.phones.getFirst()).process();
+        server.pause();
+        show.run(130);
+        server.resume();
+        show.run(20L * frames + 20);
+
+        List<Long> sent = steps(show, "audio_datagrams_total", 6 * frames, 20);
+
+        assertThat(sent).allMatch(datagrams -> datagrams <= Math.ceilDiv(10L, frames) * WAVE);
+        assertThat(sent.stream().mapToLong(each -> each).sum()).isEqualTo(6L * show.phones.size());
+        assertThat(show.mostMissed()).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void wavesThatAStallHasBunchedSoonComeApart(int frames) {
         Show show = showOf(1, frames, 15 * WAVE);
@@ -47,7 +64,7 @@ class SpreadingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 30, 100", "3, 100, 200"})
+    @CsvSource({"1, 20, 100", "3, 100, 200"})
     void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs) {
         Show show = showOf(2, frames, 400);
         show.kill(show.serverOf(show.phones.getFirst()));
@@ -55,7 +72,7 @@ class SpreadingTest {
 
         List<Long> claims = steps(show, "takeovers_total", (int) (1300 / stepMs), stepMs);
 
-        assertThat(claims).allMatch(each -> each < orphans * 2 / 5);
+        assertThat(claims).allMatch(each -> each < orphans / 3);
         assertThat(show.count("takeovers_total")).isEqualTo(orphans);
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(gapMs);
     }

@@ -1,0 +1,63 @@
+# A lost neighbour's burst
+
+[Earlier work](faults-near-capacity.md) left half of the drills above 80% load failing, mostly 0.5 to 2.5 s after a server was lost. We had blamed the shared host. Part of it was ours.
+
+## What a trace showed
+
+Each server wrote, every 100 ms, its time in reading and in sending, its longest wait of a wave, and its requests by kind. The host's speed moved a datagram from 3.8 to 6.2 µs between two runs,
+so no size of drill would stay at 80%. The product had to hold at a full core.
+
+| Seen | Cause | Change |
+|---|---|---|
+| One frame a datagram, full core: 0.6 s after the loss, reading took 52 to 67% of the time and waves waited 175 ms. Gap 211 ms | All claims came within 100 ms, with the handshakes for new standbys on top. Those were paced only from three frames on. Late waves then brought 4,000 more covers | Claims are scattered, and standbys are paced at any bundle |
+| Servers at five and six frames with a third of the core idle | After a stall, waves bunched. Going back to a fixed phase was an extra burst, which read as a shortage and raised the bundle again | `Stagger`: each frame has a share of the waves, and the longest waiting take it |
+| A server woke from 300 ms to 20,000 pings, where 5,000 were due, and its listeners lost 3,917 frames | Each listener set a ping for later at its first doubt, and sent it although the server was back by then | The ping is set only when its time has come |
+| One survivor stood still for 45 ms as the covers came, for a cause not found. All five then fell 80 to 120 ms behind, and 12,718 frames were lost | Repeated covers each got an answer, and reading had up to two thirds of the core | Answers to repeats are rationed, and late waves go ten slices to a pass |
+
+I had expected the collector: its log showed safepoints of up to 82 ms. None over 12 ms came after the joins, and the trace had no stall to match.
+The drill had also told each pinned JVM that it had five cores. It now says one, as a real one would find, so runs before and after differ in that too.
+
+`Stagger` against phases, in simulation, at 80% load after a stall of 30 ms:
+
+| Frames | Phases (44e3c60) | By wait |
+|---|---|---|
+| 3 | Uneven for 340 ms, with short bundles | Even after 80 ms |
+| 5 | Went to six frames and stayed there; worst age 156 ms | Stayed at five; 132 ms |
+
+Servers asked for a third more than they can send played 94% or more in 30 seeds of 30, and 99% in 29. The worst of 36 had been 72%.
+
+## Damping, and the simulation's advice
+
+The last two changes were tried on real sockets with a double fault, ten times in a run: a pause of 300 ms, and one of 45 ms at another server 120 ms later. AF_XDP, 64,000 listeners, 85 to 88% load, one run each:
+
+| | Worst gap, ms | Frames lost | Answers to covers |
+|---|---|---|---|
+| Neither | 374 | 40,360 | 255,000 |
+| Repeats ignored while the server lags | 327 | 7,627 | 174,000 |
+| And eight waves between reads when they are late | 239 | 788 | 181,000 |
+
+The simulation said the opposite of the last row: eight waves took a pause from 182 to 218 ms and failed `NearCapacityTest`. A simulated wave takes 9 ms and a real one 0.6, so the fault was the fixed count.
+A tenth of the server's listeners is about 10 ms on any machine, and satisfies both.
+
+## What the first version got wrong (ad38a27)
+
+A review by a second model found three faults that the drills, with their clean links, could not show:
+
+- The scatter was added to the standby's unbroken run, which one lost datagram restarts. On a lossy link that multiplied the wait. It now counts from the first doubt.
+  It also lengthens the time without a standby, so it is 150 ms where nothing is bundled.
+- Ignoring repeats for 150 ms also ignored those whose answer had really been lost. A ration of 2,000 a second answers the few and not the crowd. The double fault was not run again with it.
+- A covered listener that never pinged could not learn that another device had replaced it.
+
+The changed timing also moved a random schedule from 224 to 499.95 ms, just inside the promise. That was an old bug. A server delayed by 313 ms sent beacons that were still in time, so in a pause of speech its listener dismissed the standby.
+The slow datagrams then read as a jam, which held the next cover back for 2 s. A test of it gave **1,613 ms.** It needed the standby's one frame at the onset to be lost, which is why 10,000 schedules had missed it (4597877).
+
+## Which runs count
+
+The reviewer fixed the rule before seeing results: one commit; for each mode the stairs and three drills; a run counts if it is not void and its load is 75% or more; a failure is excused only above 88%, at most twice; three of three must pass.
+
+The first two runs failed while the host withheld 60 and 126 core-seconds, in bursts across all cores. A second reviewer ruled that they stand, and allowed this, written down before any run under it:
+
+- In the first series, a pass with over 10 core-seconds withheld counts only if its load, less a seventeenth of that figure, is 75 or more.
+- A mode whose counted failures all had over 10 withheld gets one second series, with nothing changed and no pass carried over. There is no third.
+- In it, a run with over 10 withheld is set aside whether it passed or failed. A mode has at most two replacements in all. With fewer than three counted runs, the first failure stands.
+- No run that is not void may pass 500 ms or show a violation. Every run is published.
