@@ -61,3 +61,7 @@ The first two runs failed while the host withheld 60 and 126 core-seconds, in bu
 - A mode whose counted failures all had over 10 withheld gets one second series, with nothing changed and no pass carried over. There is no third.
 - In it, a run with over 10 withheld is set aside whether it passed or failed. A mode has at most two replacements in all. With fewer than three counted runs, the first failure stands.
 - No run that is not void may pass 500 ms or show a violation. Every run is published.
+
+The bundled drills then ran at 90 to 91% of a core, and half of them failed. The tool drilled at 100% of the stairs' figure because that figure used to stop well short of a full core, and with `Stagger` it no longer does.
+After those failures a third reviewer allowed AF_XDP one series at 90% of its figure, 57,456 listeners. Any failure that is not void fails the mode. A pass counts if its load, less a seventeenth of what was withheld, is 78 or more,
+and there is one replacement. UDP stayed at 100%.
