@@ -65,3 +65,14 @@ The first two runs failed while the host withheld 60 and 126 core-seconds, in bu
 The bundled drills then ran at 90 to 91% of a core, and half of them failed. The tool drilled at 100% of the stairs' figure because that figure used to stop well short of a full core, and with `Stagger` it no longer does.
 After those failures a third reviewer allowed AF_XDP one series at 90% of its figure, 57,456 listeners. Any failure that is not void fails the mode. A pass counts if its load, less a seventeenth of what was withheld, is 78 or more,
 and there is one replacement. UDP stayed at 100%.
+
+## What came of it
+
+[The runs](../docs/performance.md#faults-near-capacity) show two modes of four. The rule left too few counted runs for the others, though seven of their last eight passed. One set of stairs for AF_XDP, with 614 core-seconds withheld, gave no figure and was run again.
+
+Still unexplained, and where to look next:
+
+- **A survivor that stands still.** The unbundled failure of 165 ms began 0.46 s after the loss, on a quiet host with prompt clients. That run had 2,900 more covers than the next, about one server's listeners, so one survivor seems to have stopped for some 140 ms.
+  The 45 ms above were spent on the CPU, while reading. Code that runs for the first time and memory that the host has yet to map are guesses; neither was tested.
+- **Frames lost at 90% load with bundling,** 1.3 to 2.6 s after the loss and once at a wake. Those runs had no trace.
+- **Sizing.** The same 57,456 listeners took 80, 71 and 75% of a core in consecutive runs. A drill that adjusted its audience to the load, just before its faults, would need no rule about floors.

@@ -115,12 +115,28 @@ The first series, at b4bf93a. Load is the cores' busy time around the first two 
 | UDP, 3 | 61,200 | 80%, 80%, 100% | 76%, 74%, 84% | 172, 169, **206** and 1,280 frames lost |
 | AF_XDP, 3 | 66,000, the lowest step | 80%, 80%, 100% | 75%, 56%, 71% | 170, 171, 169 |
 
-**The bundled passes flattered us.** Joins raise the bundle, and it falls back to three only when the load at four is under 71%. So the stairs find that threshold, and 80% of it is the old 70% again. The tool now drills bundles at 100% of its figure.
+**The bundled passes flattered us.** Joins raise the bundle, and it falls back to three only when the load at four is under 71%. So the stairs find that threshold, and 80% of it is the old 70% again. The tool then drilled bundles at 100% of its figure.
 It also means that a server between about 80 and 95% keeps a fourth frame, and 20 ms of latency, that it could do without. Probing downwards would cure that, and was not tried.
 
 **The unbundled failure was the product's.** A server with a fixed bundle of one said "busy" after 400 ms over 97%, though it lagged by no more than a frame. In simulation that made 197 to 213 ms in seven kills of eight. Without it they gave 86 to 121 ms, for half as many covers again (3baf0db).
 
-A second series never got past its stairs: the host withheld 50 to 110 core-seconds a run, and no mode held even the lowest step. So the published runs are sized by load after all. On another machine, ca7df69 and 3baf0db took turns:
+A second series never got past its stairs: the host withheld 50 to 110 core-seconds a run, and no mode held even the lowest step. So the runs at 3baf0db were sized by load after all, and five of the ten that were not void passed:
+
+| Path | Frames a datagram, over the run | Listeners | Load | Worst gap in ms: server paused, server lost | Frames lost | Verdict |
+|---|---|---|---|---|---|---|
+| UDP | 1.02 | 20,000 | 87% | 90, **162** | 0 | failed; the clients themselves lagged by 100 ms |
+| UDP | 1.03 | 20,000 | 96% | **108**, 91 | 0 | failed |
+| AF_XDP | 1.00 | 23,000 | 76% | 90, 89 | 0 | passed |
+| AF_XDP | 1.01 | 23,000 | 81% | 88, **157** | 0 | failed; the host withheld 37 core-seconds |
+| AF_XDP | 1.01 | 23,000 | 83% | 89, 87 | 0 | passed |
+| UDP | 3.35 | 58,000 | 87% | 170, 175 | 0 | passed |
+| UDP | 3.55 | 58,000 | 88% | 165, **213** | 3,462 | failed; 16 core-seconds withheld |
+| UDP | 3.58 | 58,000 | 88% | 173, 174 | 0 | passed |
+| AF_XDP | 3.79 | 66,000 | 86% | 266 at worst | 38,485 | void; another test shared the machine |
+| AF_XDP | 3.87 | 66,000 | 82% | 249, **263** | 11,742 | failed; 31 core-seconds withheld, and that test ran during its start |
+| AF_XDP | 3.64 | 66,000 | 85% | 172, 196 | 0 | passed |
+
+Of those runs, six were on another machine, where ca7df69 and 3baf0db took turns:
 
 | | ca7df69 | 3baf0db |
 |---|---|---|
