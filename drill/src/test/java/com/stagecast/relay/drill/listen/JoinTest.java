@@ -261,7 +261,8 @@ class JoinTest {
                 from.equals(server) && to.equals(first.process.address()) && datagram[0] == Datagram.SEALED;
 
         join(show, show.token("ann"));
-        while (show.count("ended_total:replaced") == 0) {
+        for (int ms = 0; show.count("ended_total:replaced") == 0; ms += 5) {
+            assertThat(ms).as("time until the first device is replaced").isLessThan(5000);
             show.run(5);
         }
         show.loses = (_, _, _) -> false;
