@@ -7,7 +7,10 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import java.util.ArrayList;
 import java.util.List;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +31,23 @@ class NearCapacityTest {
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
         assertThat(show.mostMissed()).isZero();
         assertThat(show.phones).allMatch(phone -> phone.machine.standby() != null);
+    }
+
+    /** Frames may be lost, since that standby is past its capacity. But it must not turn anybody away. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9})
+    void aStandbyThatIsOutOfCpuStillCoversForALostServer(int seed) {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), seed);
+        List<Core> cores = new ArrayList<>(fill(show, 6));
+        SimNode lost = show.serverOf(show.phones.getFirst());
+        cores.remove(show.cores.get(lost.process().address()));
+        cores.getFirst().audioCostNs = COST_NS * 9 / 5;
+        show.run(1500);
+
+        show.kill(lost);
+        show.run(4000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
     }
 
     /** It wakes to a full socket, and sends old frames for some time before it has new ones. */

@@ -105,11 +105,6 @@ final class Bundling {
         return (full && !hasReserve()) || surge.frames() > MAX_FRAMES + 1;
     }
 
-    /** Whether large bundles leave it full for longer than a lost neighbour's listeners take to arrive. */
-    boolean isSwamped() {
-        return full && frames > MAX_FRAMES + 1;
-    }
-
     /** The network has been sent too much. */
     void onOverrun(long nowNs) {
         if (ceiling.onOverrun(listeners.value(), frames, nowNs)) {

@@ -113,13 +113,8 @@ final class Congestion {
         return nowNs >= rationUntilNs || !covers.isExceededBy(1, nowNs);
     }
 
-    /** Second streams would keep a server that is out of CPU behind, as they keep a full network full. */
-    void rationCovers(long nowNs) {
-        rationUntilNs = nowNs + RATION_FOR_NS;
-    }
-
     private void onOverrun(long nowNs) {
-        rationCovers(nowNs);
+        rationUntilNs = nowNs + RATION_FOR_NS;
         bundling.onOverrun(nowNs);
     }
 

@@ -107,9 +107,6 @@ final class FanOut {
         }
         if (waitNs > LATE_WAIT_NS) {
             bundling.onLate(nowNs);
-            if (bundling.isSwamped()) {
-                congestion.rationCovers(nowNs);
-            }
         }
     }
 
