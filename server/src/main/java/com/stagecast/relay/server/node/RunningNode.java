@@ -7,7 +7,6 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.MachineLoop;
-import com.stagecast.relay.host.Port;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.host.http.TlsFiles;
@@ -136,7 +135,7 @@ public final class RunningNode implements AutoCloseable {
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
                     watchDrain(loop, voice.machine().mesh().catalog());
                     serveEdges(loop, voice);
-                    startCanary(loop, voice);
+                    startCanary(voice);
                 }
             }
             health.watch(label(role), loop);
@@ -184,12 +183,12 @@ public final class RunningNode implements AutoCloseable {
         }
     }
 
-    private void startCanary(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
-        LoopCalls.call(loop, () -> {
-            Port port = loop.open(Address.of(config.bindOf(Service.CANARY)));
-            port.start(new Canary(port, voice.context(), tokens, voice.machine()));
-            return port;
-        });
+    private void startCanary(Started<VoiceServer> voice) throws IOException {
+        MachineLoop loop = keep(MachineLoop.bind("canary", Address.of(config.bindOf(Service.CANARY))));
+        if (hooks.putsAudioFirst()) {
+            loop.post(Priority.MIXED::take);
+        }
+        loop.start(env -> new Canary(env, voice.context(), tokens, voice.machine()));
     }
 
     private void serveApi(Started<Registry> registry) throws IOException {
