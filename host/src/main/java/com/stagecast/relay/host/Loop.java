@@ -1,5 +1,6 @@
 package com.stagecast.relay.host;
 
+import com.stagecast.relay.host.linux.Precedence;
 import com.stagecast.relay.host.linux.Waiter;
 import com.stagecast.relay.host.send.LoadMeter;
 import com.stagecast.relay.protocol.env.Address;
@@ -38,6 +39,7 @@ public abstract class Loop implements AutoCloseable {
     private final Queue<Runnable> postedByItself = new ArrayDeque<>();
     private final AtomicBoolean sleeping = new AtomicBoolean();
     private final LoadMeter meter = new LoadMeter();
+    private final Precedence precedence = new Precedence(meter::load);
     private final Waiter waiter;
     private final Thread thread;
     private volatile boolean closed;
@@ -128,6 +130,16 @@ public abstract class Loop implements AutoCloseable {
         }
     }
 
+    /** Puts the loop's thread ahead of others on its core, if the process may. Call it on that thread. */
+    protected final boolean takePrecedence() {
+        return precedence.take();
+    }
+
+    /** Shows that a long turn is getting on. */
+    final void advance() {
+        precedence.advance();
+    }
+
     protected final void startThread() {
         thread.start();
     }
@@ -146,6 +158,7 @@ public abstract class Loop implements AutoCloseable {
     }
 
     protected final void deliver(Machine machine, Address from, Reader datagram) {
+        advance();
         try {
             machine.onDatagram(from, datagram);
         } catch (MalformedException e) {
@@ -156,6 +169,7 @@ public abstract class Loop implements AutoCloseable {
     }
 
     protected final long tick(Machine machine) {
+        advance();
         try {
             return machine.onTick();
         } catch (RuntimeException e) {
@@ -165,6 +179,7 @@ public abstract class Loop implements AutoCloseable {
     }
 
     protected final void runSafely(Runnable task) {
+        advance();
         try {
             task.run();
         } catch (RuntimeException e) {
@@ -182,8 +197,10 @@ public abstract class Loop implements AutoCloseable {
     }
 
     private void run() {
-        try (waiter) {
+        try (waiter;
+                precedence) {
             while (!closed) {
+                advance();
                 long dueNs = turn();
                 long endNs = nowNs();
                 stallNs = Math.max(stallNs, endNs - lastTurnNs);
@@ -203,6 +220,7 @@ public abstract class Loop implements AutoCloseable {
         if (dueNs > fromNs && postedByItself.isEmpty()) {
             sleeping.set(true);
             if (posted.isEmpty()) {
+                precedence.rest();
                 if (fromNs < gathersUntilNs()) {
                     waiter.nap(Math.min(dueNs, gathersUntilNs()) - fromNs);
                 } else {

@@ -3,7 +3,6 @@ package com.stagecast.relay.host;
 import com.stagecast.relay.host.linux.Background;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
-import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
@@ -104,7 +103,7 @@ public final class MachineLoop extends Loop implements Env {
     /** Lets this thread go ahead of the compilers, the collector and handshakes where they share a core. */
     public void putFirst() {
         post(() -> {
-            boolean granted = Priority.AUDIO.take();
+            boolean granted = takePrecedence();
             counters().get("loop_has_priority").set(granted ? 1 : 0);
             if (!granted) {
                 Background.yieldIfOnOneCore();

@@ -75,6 +75,7 @@ public final class Port implements Env, AutoCloseable {
         if (length > Datagram.MAX_BYTES) {
             counters().dropped("oversize_datagram").increment();
         } else if (open) {
+            loop.advance();
             outlet.send(to, datagram, 0, length);
         }
     }

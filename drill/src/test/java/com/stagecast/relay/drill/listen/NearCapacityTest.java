@@ -3,14 +3,13 @@ package com.stagecast.relay.drill.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
-import com.stagecast.relay.drill.rig.sim.SimNode;
-
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

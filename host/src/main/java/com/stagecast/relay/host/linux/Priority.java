@@ -7,10 +7,11 @@ import java.lang.ref.Reference;
  * core for as long as it runs, and a fan-out that needs more than half falls behind.
  */
 public enum Priority {
-    /** Outweighs an ordinary thread 28 times, which is enough for audio and starves nothing. */
+    /** Outweighs an ordinary thread 28 times. Audio threads take it through a {@link Precedence}. */
     AUDIO(-15),
     /** For a thread that carries audio but also shakes hands: ahead of ordinary threads, and well behind audio. */
-    MIXED(-7);
+    MIXED(-7),
+    ORDINARY(0);
 
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int FLAGS = 8;
@@ -27,6 +28,10 @@ public enum Priority {
 
     /** Gives the calling thread this priority. Returns false if the process may not: see {@code RLIMIT_NICE}. */
     public boolean take() {
+        return giveTo(0);
+    }
+
+    boolean giveTo(long threadId) {
         Memory attributes = Memory.allocate(ATTRIBUTES_BYTES);
         attributes
                 .bytes()
@@ -34,7 +39,7 @@ public enum Priority {
                 .putLong(FLAGS, RESET_ON_FORK)
                 .putInt(NICE, nice);
         try {
-            return Syscall.SCHED_SETATTR.call(0, attributes.address(), 0) == 0;
+            return Syscall.SCHED_SETATTR.call(threadId, attributes.address(), 0) == 0;
         } finally {
             Reference.reachabilityFence(attributes);
         }

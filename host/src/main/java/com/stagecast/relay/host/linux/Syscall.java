@@ -32,6 +32,7 @@ public enum Syscall {
     KILL(62, 129),
     SETPRIORITY(141, 140),
     PRCTL(157, 167),
+    GETTID(186, 178),
     EPOLL_CTL(233, 21),
     PPOLL(271, 73),
     EPOLL_PWAIT(281, 22),

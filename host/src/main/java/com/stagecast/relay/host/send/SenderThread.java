@@ -1,6 +1,6 @@
 package com.stagecast.relay.host.send;
 
-import com.stagecast.relay.host.linux.Priority;
+import com.stagecast.relay.host.linux.Precedence;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
@@ -134,9 +134,11 @@ final class SenderThread {
     }
 
     private void run() {
-        Priority.AUDIO.take();
-        try (outlet) {
+        try (outlet;
+                Precedence precedence = new Precedence(meter::load)) {
+            precedence.take();
             while (!stopped || sent < published) {
+                precedence.advance();
                 long first = sent;
                 long end = Math.min(published, first + BATCH);
                 sendRange(first, end, outlet);
@@ -145,6 +147,7 @@ final class SenderThread {
                 long nowNs = System.nanoTime();
                 meter.update(nowNs);
                 if (end == published) {
+                    precedence.rest();
                     LockSupport.parkNanos(meter.load() > IDLE_LOAD ? LoadMeter.WINDOW_NS : IDLE_WAIT_NS);
                     meter.slept(System.nanoTime() - nowNs);
                 }

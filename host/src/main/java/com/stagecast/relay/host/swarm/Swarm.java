@@ -3,7 +3,6 @@ package com.stagecast.relay.host.swarm;
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
-import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -83,7 +82,7 @@ public final class Swarm extends Loop {
             first.requestBuffers(SHARED_BUFFER_BYTES);
             Messages.reportLocalIps(first);
         }
-        post(Priority.AUDIO::take); // or a node's audio threads on this host would crowd it out
+        post(this::takePrecedence); // or a node's audio threads on this host would crowd it out
         startThread();
     }
 

@@ -24,12 +24,12 @@ class PriorityTest {
         assertThat(nice()).isEqualTo(before);
     }
 
-    private static int nice() throws IOException {
+    static int nice() throws IOException {
         String stat = Files.readString(Path.of("/proc/thread-self/stat"));
         return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_AFTER_NAME]);
     }
 
-    private static <T> T onNewThread(Callable<T> work) throws Exception {
+    static <T> T onNewThread(Callable<T> work) throws Exception {
         FutureTask<T> task = new FutureTask<>(work);
         Thread.ofPlatform().start(task);
         return task.get();
