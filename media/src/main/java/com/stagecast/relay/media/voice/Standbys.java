@@ -24,8 +24,8 @@ final class Standbys {
      */
     private static final long ALL_AFRESH_NS = 6 * Timing.SECOND;
 
-    /** What a lost server causes in a cell of forty. */
-    private static final long AT_ONCE_NS = ALL_AFRESH_NS / 20;
+    /** Few, since the first are named just as the lost server's listeners claim their seats. */
+    private static final long AT_ONCE_NS = ALL_AFRESH_NS / 100;
 
     private static final int FEWEST_LISTENERS = 300;
 
