@@ -200,8 +200,8 @@ public abstract class Loop implements AutoCloseable {
         try (waiter;
                 precedence) {
             while (!closed) {
-                advance();
                 long dueNs = turn();
+                advance();
                 long endNs = nowNs();
                 stallNs = Math.max(stallNs, endNs - lastTurnNs);
                 if (meter.update(endNs)) {
@@ -220,7 +220,6 @@ public abstract class Loop implements AutoCloseable {
         if (dueNs > fromNs && postedByItself.isEmpty()) {
             sleeping.set(true);
             if (posted.isEmpty()) {
-                precedence.rest();
                 if (fromNs < gathersUntilNs()) {
                     waiter.nap(Math.min(dueNs, gathersUntilNs()) - fromNs);
                 } else {

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 
 /**
- * One thread's {@link Priority#AUDIO}, which it gives up for a moment whenever it stands still. A call into a method that
+ * One thread's {@link Priority#AUDIO}, which it gives up for a moment whenever it runs on the spot. A call into a method that
  * the compiler is replacing spins until the compiler is done, and an outranked compiler's next turn can be 100 ms away.
  */
 public final class Precedence implements AutoCloseable {
@@ -17,18 +17,24 @@ public final class Precedence implements AutoCloseable {
 
     private static final long IDLE_LOOK_NS = 250 * Timing.MS;
     private static final double IDLE_LOAD = 0.05;
-    private static final long RESTING = -1;
+
+    /** A thread that has used less between two looks is waiting, and not spinning. */
+    private static final long SPIN_NS = Timing.MS;
+
+    /** The low bits of the id of a thread's CPU clock. */
+    private static final int THREAD_CLOCK = 6;
 
     private final DoubleSupplier load;
-    private final AtomicLong step = new AtomicLong(RESTING);
-    private long steps;
+    private final AtomicLong step = new AtomicLong();
     private long threadId;
 
-    // These two are the watcher's.
+    // These are the watcher's.
+    private final Memory timespec = Memory.allocate(2 * Long.BYTES);
     private long seenStep;
+    private long seenCpuNs;
     private boolean lowered;
 
-    /** The load, from 0 to 1, is read on another thread. Nobody watches a thread that is all but idle. */
+    /** The load, from 0 to 1, is read on another thread. While all threads are nearly idle, looks are too rare to help. */
     public Precedence(DoubleSupplier load) {
         this.load = load;
     }
@@ -45,17 +51,11 @@ public final class Precedence implements AutoCloseable {
 
     /** The thread has done a little more. */
     public void advance() {
-        step.lazySet(++steps);
-    }
-
-    /** The thread is going to sleep. */
-    public void rest() {
-        step.lazySet(RESTING);
+        step.lazySet(step.getPlain() + 1);
     }
 
     @Override
     public void close() {
-        rest();
         if (threadId != 0) {
             Watcher.WATCHED.remove(this);
         }
@@ -64,12 +64,19 @@ public final class Precedence implements AutoCloseable {
     /** Never lowers it twice in a row, since a long step may also be honest work. */
     private void look() {
         long now = step.get();
-        boolean lower = now == seenStep && now != RESTING && !lowered;
+        long cpuNs = cpuNs();
+        boolean lower = now == seenStep && cpuNs - seenCpuNs >= SPIN_NS && !lowered;
         if (lower != lowered) {
             (lower ? Priority.ORDINARY : Priority.AUDIO).giveTo(threadId);
         }
         lowered = lower;
         seenStep = now;
+        seenCpuNs = cpuNs;
+    }
+
+    private long cpuNs() {
+        Syscall.CLOCK_GETTIME.call(~threadId << 3 | THREAD_CLOCK, timespec.address(), 0);
+        return timespec.bytes().getLong(0) * Timing.SECOND + timespec.bytes().getLong(Long.BYTES);
     }
 
     /** The process's one thread for this, started when it is first needed. */

@@ -138,16 +138,15 @@ final class SenderThread {
                 Precedence precedence = new Precedence(meter::load)) {
             precedence.take();
             while (!stopped || sent < published) {
-                precedence.advance();
                 long first = sent;
                 long end = Math.min(published, first + BATCH);
                 sendRange(first, end, outlet);
                 outlet.flush();
                 sent = end;
+                precedence.advance();
                 long nowNs = System.nanoTime();
                 meter.update(nowNs);
                 if (end == published) {
-                    precedence.rest();
                     LockSupport.parkNanos(meter.load() > IDLE_LOAD ? LoadMeter.WINDOW_NS : IDLE_WAIT_NS);
                     meter.slept(System.nanoTime() - nowNs);
                 }

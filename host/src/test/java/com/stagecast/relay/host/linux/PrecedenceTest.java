@@ -5,45 +5,54 @@ import static com.stagecast.relay.host.linux.PriorityTest.onNewThread;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PrecedenceTest {
-    private static final int MOST_LOOKS = 5000;
-
     @BeforeEach
     void needsThePrivilege() throws Exception {
         assumeTrue(onNewThread(Priority.AUDIO::take));
     }
 
     @Test
-    void aThreadThatStandsStillIsLoweredButNotForGood() throws Exception {
-        boolean wentDownAndUp = onNewThread(() -> {
-            try (Precedence precedence = new Precedence(() -> 1)) {
-                precedence.take();
-                precedence.advance();
-                return becomes(0) && becomes(-15);
-            }
-        });
+    void aLoopThatSpinsIsLoweredButNotForGood() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("spinner", Address.ipv4(0x7f000001, 0))) {
+            FutureTask<Boolean> spin = new FutureTask<>(() -> spinUntilNice(0) && spinUntilNice(-15));
+            loop.putFirst();
+            loop.start(_ -> new Idle());
 
-        assertThat(wentDownAndUp).isTrue();
+            loop.post(spin);
+
+            assertThat(spin.get()).isTrue();
+        }
     }
 
     @Test
-    void aThreadThatRestsKeepsItsPriority() throws Exception {
+    void aThreadThatSleepsKeepsItsPriority() throws Exception {
         Set<Integer> seen = onNewThread(() -> {
             try (Precedence precedence = new Precedence(() -> 1)) {
-                precedence.advance();
-                precedence.rest();
-                precedence.take();
                 Set<Integer> values = new HashSet<>();
-                for (int look = 0; look < 400; look++) {
-                    values.add(nice());
-                    Thread.sleep(1);
-                }
+                long threadId = Syscall.GETTID.call(0, 0, 0);
+                FutureTask<Void> looks = new FutureTask<>(() -> {
+                    Thread.sleep(600); // the thread's start is work that it does not report
+                    for (int look = 0; look < 100; look++) {
+                        values.add(nice("self/task/" + threadId));
+                        Thread.sleep(1);
+                    }
+                    return null;
+                });
+                Thread.ofPlatform().start(looks);
+                precedence.take();
+                looks.get();
                 return values;
             }
         });
@@ -51,13 +60,22 @@ class PrecedenceTest {
         assertThat(seen).containsExactly(-15);
     }
 
-    private static boolean becomes(int wanted) throws IOException, InterruptedException {
-        for (int look = 0; look < MOST_LOOKS; look++) {
+    private static boolean spinUntilNice(int wanted) throws IOException {
+        for (long startNs = System.nanoTime(); System.nanoTime() - startNs < 20 * Timing.SECOND; ) {
             if (nice() == wanted) {
                 return true;
             }
-            Thread.sleep(1);
         }
         return false;
+    }
+
+    private static final class Idle implements Machine {
+        @Override
+        public void onDatagram(Address from, Reader datagram) {}
+
+        @Override
+        public long onTick() {
+            return Long.MAX_VALUE;
+        }
     }
 }

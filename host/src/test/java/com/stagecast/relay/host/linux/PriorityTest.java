@@ -25,7 +25,11 @@ class PriorityTest {
     }
 
     static int nice() throws IOException {
-        String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+        return nice("thread-self");
+    }
+
+    static int nice(String thread) throws IOException {
+        String stat = Files.readString(Path.of("/proc", thread, "stat"));
         return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_AFTER_NAME]);
     }
 

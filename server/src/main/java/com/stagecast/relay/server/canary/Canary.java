@@ -79,14 +79,19 @@ public final class Canary implements Machine {
     public long onTick() {
         long nowNs = env.nowNs();
         if (nowNs >= lookAtNs) {
-            lookAtNs = Long.MAX_VALUE;
+            lookAtNs = nowNs + DEAF_AFTER_NS; // in case no answer comes
             long room = visit == null ? 0 : visit.room;
             context.env().post(() -> {
                 Lookout.View view = lookout.look(room);
-                env.post(() -> follow(view, env.nowNs()).show(counters));
+                env.post(() -> show(follow(view, env.nowNs())));
             });
         }
         return visit == null ? lookAtNs : Math.min(lookAtNs, visit.listener.onTick());
+    }
+
+    /** On the voice thread, whose reports must not find it between two states. */
+    private void show(CanaryState state) {
+        context.env().post(() -> state.show(counters));
     }
 
     private CanaryState follow(Lookout.View view, long nowNs) {

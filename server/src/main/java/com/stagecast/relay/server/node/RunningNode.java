@@ -189,6 +189,7 @@ public final class RunningNode implements AutoCloseable {
             loop.post(Priority.MIXED::take);
         }
         loop.start(env -> new Canary(env, voice.context(), tokens, voice.machine()));
+        health.watch("canary", loop);
     }
 
     private void serveApi(Started<Registry> registry) throws IOException {

@@ -120,7 +120,9 @@ class RunningNodeTest {
         assertThat(running.getFirst().counters().get("voice").snapshot())
                 .containsEntry("listeners", 0L)
                 .containsEntry("joins_total", 0L);
-        assertThat(probe("one", "/metrics")).containsPattern("stagecast_canary_frames_total\\{.*} [1-9]");
+        assertThat(probe("one", "/metrics"))
+                .containsPattern("stagecast_canary_frames_total\\{.*role=\"voice\".*} [1-9]")
+                .containsPattern("stagecast_udp_received_total\\{.*role=\"canary\".*} [1-9]");
 
         admin(new Write.Drain(Write.Target.NODE, "one", 1));
         await(() -> canary() == CanaryState.DEAF);
