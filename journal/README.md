@@ -42,6 +42,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Bundling](bundling.md)
 - [Encrypting once for many listeners](encrypting-once.md)
 - [Audio on a core that the JVM also wants](sharing-a-core.md)
+- [A survivor that stands still: audio had starved the compiler](a-survivor-stands-still.md)
 - [A voice server's first seconds](start-up.md)
 
 ## Browsers

@@ -70,7 +70,7 @@ and there is one replacement. UDP stayed at 100%.
 
 [The runs](../docs/performance.md#faults-near-capacity) show two modes of four. The rule left too few counted runs for the others, though seven of their last eight passed. One set of stairs for AF_XDP, with 614 core-seconds withheld, gave no figure and was run again.
 
-Still unexplained, and where to look next:
+Unexplained at the time, and [taken up later](a-survivor-stands-still.md):
 
 - **A survivor that stands still.** The unbundled failure of 165 ms began 0.46 s after the loss, on a quiet host with prompt clients. That run had 2,900 more covers than the next, about one server's listeners, so one survivor seems to have stopped for some 140 ms.
   The 45 ms above were spent on the CPU, while reading. Code that runs for the first time and memory that the host has yet to map are guesses; neither was tested.

@@ -42,4 +42,4 @@ held 240 listeners beside their canaries.
 ## What it costs and misses
 
 One more listener in each cell, and one room's stream into a cell that has no listeners. With no room it is idle. With no
-speaker it proves only that the feed's beacons arrive. It shares its host's network, and its voice server's thread.
+speaker it proves only that the feed's beacons arrive. It shares its host's network. It shared its voice server's thread too, [until that held up a failover](a-survivor-stands-still.md).

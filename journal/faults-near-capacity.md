@@ -158,7 +158,7 @@ The test then passed, but by its seed. Share of frames played, over many seeds:
 |---|---|---|
 | Before all this (bf207f0) | 6 of 36 | 73% |
 | Surge | 7 of 24 | 50% |
-| And a swamped server rations covers, as on a full network (kept) | 8 of 36 | 83% |
+| And a swamped server rations covers, as on a full network ([taken out later](a-survivor-stands-still.md)) | 8 of 36 | 83% |
 | And a full core raises the bundle before any wave is late (4c3d2a8) | 3 of 36 | 89% |
 
 The last row was a false gain. The test brings its servers to three frames by reporting full load, so under that rule they began the overload at four or five. Begun at three, it gave 7 of 36 and 83%, and it was taken out.

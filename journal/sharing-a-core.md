@@ -34,6 +34,6 @@ On two cores a wave had left the seated under 60 ms even at equal shares. I chos
 ## What is left
 
 One wave in five had a frame 211 ms late, and the three runs that I then watched did not repeat it. They did show safepoints taking up to 42 ms to reach, since
-the audio thread must then wait for threads of ordinary priority. That may be the cause; I have not shown it.
+the audio thread must then wait for threads of ordinary priority. That may be the cause; I have not shown it. [A later profile](a-survivor-stands-still.md) found a likelier one.
 
 Three quarters of a delivery is the kernel's, so the next large gain would be fewer packets, as [bundling](bundling.md) gives native listeners.
