@@ -65,11 +65,9 @@ public final class Precedence implements AutoCloseable {
     private void look() {
         long now = step.get();
         long cpuNs = cpuNs();
-        boolean lower = now == seenStep && cpuNs - seenCpuNs >= SPIN_NS && !lowered;
-        if (lower != lowered) {
-            (lower ? Priority.ORDINARY : Priority.AUDIO).giveTo(threadId);
-        }
-        lowered = lower;
+        lowered = now == seenStep && cpuNs - seenCpuNs >= SPIN_NS && !lowered;
+        // Made at every look, since code that seldom runs may wait for a lock that the outranked compiler holds.
+        Syscall.SETPRIORITY.call(0, threadId, lowered ? 0 : Priority.AUDIO.nice);
         seenStep = now;
         seenCpuNs = cpuNs;
     }

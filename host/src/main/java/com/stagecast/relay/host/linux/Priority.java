@@ -10,8 +10,7 @@ public enum Priority {
     /** Outweighs an ordinary thread 28 times. Audio threads take it through a {@link Precedence}. */
     AUDIO(-15),
     /** For a thread that carries audio but also shakes hands: ahead of ordinary threads, and well behind audio. */
-    MIXED(-7),
-    ORDINARY(0);
+    MIXED(-7);
 
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int FLAGS = 8;
@@ -20,7 +19,7 @@ public enum Priority {
     /** Or the threads that this one happens to start, such as those for handshakes, would inherit its share. */
     private static final long RESET_ON_FORK = 1;
 
-    private final int nice;
+    final int nice;
 
     Priority(int nice) {
         this.nice = nice;
@@ -28,10 +27,6 @@ public enum Priority {
 
     /** Gives the calling thread this priority. Returns false if the process may not: see {@code RLIMIT_NICE}. */
     public boolean take() {
-        return giveTo(0);
-    }
-
-    boolean giveTo(long threadId) {
         Memory attributes = Memory.allocate(ATTRIBUTES_BYTES);
         attributes
                 .bytes()
@@ -39,7 +34,7 @@ public enum Priority {
                 .putLong(FLAGS, RESET_ON_FORK)
                 .putInt(NICE, nice);
         try {
-            return Syscall.SCHED_SETATTR.call(threadId, attributes.address(), 0) == 0;
+            return Syscall.SCHED_SETATTR.call(0, attributes.address(), 0) == 0;
         } finally {
             Reference.reachabilityFence(attributes);
         }
