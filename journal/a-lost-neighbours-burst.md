@@ -68,7 +68,41 @@ and there is one replacement. UDP stayed at 100%.
 
 ## What came of it
 
-[The runs](../docs/performance.md#faults-near-capacity) show two modes of four. The rule left too few counted runs for the others, though seven of their last eight passed. One set of stairs for AF_XDP, with 614 core-seconds withheld, gave no figure and was run again.
+The runs below show two modes of four. The rule left too few counted runs for the others, though seven of their last eight passed. One set of stairs for AF_XDP, with 614 core-seconds withheld, gave no figure and was run again.
+
+| Mode | Result, by that rule |
+|---|---|
+| UDP, 1 frame | Not shown. The first series failed, on a host that stalled. The second had two counted passes, and a failure at 90% load whose cause is unknown |
+| AF_XDP, 1 frame | Met |
+| UDP, 3 frames | Met, with one failure excused for a load over 88% |
+| AF_XDP, 3 frames | Not shown. It failed at 100% of its capacity. At 90% all three runs passed, but the host had grown quicker, and two were under the rule's floor of 78% load |
+
+These are all the runs at 4597877, on a shared virtual AMD EPYC machine. None had a violation. The rule's conditions on withheld time, and the smaller size for AF_XDP, were added after the failures.
+Load is the servers' cores' busy time before the first voice fault. "Withheld" is core-seconds that the host took during the run, and counts as load. "Lag" is how far the simulated clients fell behind.
+
+| Path | Frames a datagram | Listeners; share of capacity | Load | Withheld | Lag, ms | Gap in ms: broker, bridge, server paused, server lost | Worst gap | Frames lost | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| UDP | 1.01 | 17,856; 80% | 86% | 60 | 110 | 135, 84, 91, 104 | **135** | 0 | failed |
+| UDP | 1.02 | the same | 89% | 126 | 168 | 99, 118, 90, 101 | **133** | 0 | failed, excused for its load |
+| UDP | 1.02 | the same | 87% | 83 | 148 | 120, 60, 90, 125 | **125** | 0 | failed |
+| UDP | 1.02 | 19,840; 80% | 90% | 1 | 13 | 43, 43, 89, 165 | **165** | 0 | failed, excused for its load |
+| UDP | 1.02 | the same | 92% | 5 | 11 | 45, 41, 90, 90 | 90 | 0 | passed |
+| UDP | 1.03 | the same | 93% | 15 | 13 | 48, 48, 95, 90 | 95 | 0 | passed, not counted |
+| UDP | 1.02 | the same | 87% | 7 | 11 | 49, 43, 89, 91 | 91 | 0 | passed |
+| UDP | 1.03 | the same | 95% | 22 | 181 | 48, 44, 89, 89 | 89 | 0 | passed, not counted |
+| AF_XDP | 1.00 | 22,848; 80% | 81% | 1 | 14 | 37, 35, 88, 92 | 92 | 0 | passed |
+| AF_XDP | 1.00 | the same | 82% | 4 | 14 | 44, 38, 87, 90 | 90 | 0 | passed |
+| AF_XDP | 1.01 | the same | 84% | 5 | 19 | 40, 48, 91, 90 | 91 | 0 | passed |
+| UDP | 3.18 | 51,840; 100% | 90% | 2 | 25 | 93, 77, 173, 173 | 173 | 0 | passed |
+| UDP | 3.26 | the same | 90% | 30 | 23 | 95, 85, 171, 181 | 181 | 0 | passed |
+| UDP | 3.23 | the same | 91% | 21 | 37 | 110, 85, 242, 173 | **242** | 509 | failed, excused for its load |
+| UDP | 3.21 | the same | 91% | 4 | 176 | 100, 84, 175, 173 | 175 | 0 | passed |
+| AF_XDP | 3.36 | 63,840; 100% | 90% | 26 | 84 | 110, 104, 179, 208 | **208** | 1,279 | failed |
+| AF_XDP | 3.27 | the same | 91% | 10 | 55 | 98, 78, 141, 207 | **207** | 2,184 | failed |
+| AF_XDP | 3.25 | the same | 91% | 10 | 340 | 152, 100, 221, 203 | 221 | 0 | void |
+| AF_XDP | 3.02 | 57,456; 90% | 80% | 5 | 169 | 76, 79, 179, 127 | 179 | 0 | passed |
+| AF_XDP | 3.05 | the same | 71% | 14 | 37 | 92, 76, 173, 134 | 173 | 0 | passed, not counted |
+| AF_XDP | 3.08 | the same | 75% | 6 | 25 | 96, 80, 171, 172 | 172 | 0 | passed, not counted |
 
 Unexplained at the time, and [taken up later](a-survivor-stands-still.md):
 

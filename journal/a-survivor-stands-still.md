@@ -25,17 +25,21 @@ A throw-away program kept one core busy at a raised priority, calling fresh copi
 | Nice -7 (four runs) | 28 | 0 | 77% |
 | Equal shares (four runs) | 17 | 0 | 78% |
 | -15, lowered for 5 ms when it makes no progress (eight runs) | 40 | 1 | 83% |
-| The same, only if it also used CPU (eight runs; kept) | 15 | 0 | 83% |
+| The same, only if it also used CPU (eight runs) | 15 | 0 | 83% |
 
 A smaller weight shortens the stall, but pays the compiler out of every full second. `Precedence` pays only for its watcher, which took 1% of a core on this virtual machine.
 The test of CPU time came from a review: without it a thread that merely waits, for a core or a full queue, is lowered just when it is late.
 
-In whole drills, stalls of over 40 ms on the CPU went from six in three runs to none in six.
+In whole drills, stalls of over 40 ms on the CPU went from six in three runs to one in nine. That one lasted 84 ms, and the scheduler's record showed why: the watcher went to sleep before it had lowered anybody,
+and woke only after the compiler had run. Its way of lowering allocated memory, in code that had seldom run, and probably stopped to queue a compilation. It now makes the same system call at every look (f493778).
+
+That is not a whole cure. Counting CPU time only, in 28 runs each, 18 runs without the watcher had a stall of over 30 ms, up to 151. With it one did, of 84 ms. The watcher is Java too, and can still meet the compiler;
+one written outside the JVM could not.
 
 Not built: the quick compiler alone, which replaces nothing but slows every delivery; and shorter time slices for the compiler, which need Linux 6.12 and a fine timer.
 
 **Not cured:** a node without the privilege lowers its compilers instead, and cannot raise them again. A node under 5% load is looked at too seldom.
-And one run had two stalls of 120 to 140 ms *off* the CPU, each followed by page faults, on a host that was withholding time. A heap that grew into memory which the host had taken back would fit; we did not show it.
+And one run had two stalls of 120 to 140 ms *off* the CPU, each followed by page faults, on a host that was withholding time. I suspected a heap that grew into memory which the host had taken back. But in a later run no heap grew, and a fresh 2 MB never took over 4 ms.
 
 ## Three other faults that the traces showed
 
@@ -54,3 +58,33 @@ We chose the failover over that one overload. A flag in `Cover` for a server tha
 
 **New standbys were named 580 at once,** 0.7 s after the loss, on top of the claims. Waves then waited 40 to 60 ms, the bundle went from four frames to six, and gaps reached 219 and 223 ms. With a fifth as many at once,
 the two servers that we looked at had waits under 40 ms then. That is one run, and all of these had a noisy host.
+
+## Which runs count
+
+A second model wrote the rule before any run, and it was not amended:
+
+- One commit. The modes go in the order UDP 1, AF_XDP 3, AF_XDP 1, UDP 3, with stairs and three drills each, and then in turns until each has three counted runs. A series may be resumed, with every result kept.
+- Before each run, wait up to 90 s for a spin of 5 s on all cores to lose under one core-second to the host.
+- The capacity comes from the first stairs with a figure and at most 15 core-seconds withheld. After two tries it is that of 4597877: 24,800, 63,840, 28,560 and 51,840. Drills take 80% of it, or 90% with bundling.
+- A violation is a counted failure, and so is a gap over 500 ms in a run that is not void.
+- Otherwise a run is set aside, passed or failed, if it is void, had over 10 core-seconds withheld, or had a load over 95%. A pass under 78% is set aside too, and that mode grows by 5%.
+- A mode needs three counted passes and no counted failure. After such a failure, only a fix to the product allows a new series, in all four modes.
+
+The first series, at c5ede74, **failed** for AF_XDP at three frames, and I stopped it there. The gap of 228 ms came 36 s in, during the joins and before any fault. The run had no trace. Its clients lagged by 183 ms at some point,
+and the cell's bundles grew just after the gap, as they do when a server has stood still. The search for its cause found the watcher's fault above, which may or may not be it.
+
+| Path, frames asked | Listeners | Frames a datagram | Load | Withheld | Lag, ms | Gap in ms: broker, bridge, server paused, server lost | Worst gap | Frames lost | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| UDP, 1: stairs | 18,600 | | | 22 | | | | | not used |
+| UDP, 1: stairs | 18,600 | | | 23 | | | | | not used |
+| UDP, 1 | 19,840 | 1.04 | 92% | 2 | 47 | 48, 45, 89, 92 | 92 | 0 | passed, counted |
+| UDP, 1 | 19,840 | 1.04 | 92% | 2 | 16 | 55, 65, 93, 93 | 93 | 0 | passed, counted |
+| UDP, 1 | 19,840 | 1.04 | 93% | 30 | 60 | 58, 51, 91, 91 | 91 | 0 | passed, set aside |
+| AF_XDP, 3: stairs | 57,120 | | | 106 | | | | | not used |
+| AF_XDP, 3: stairs | 60,480 | | | 10 | | | | | used |
+| AF_XDP, 3 | 54,432 | 3.22 | 85% | 4 | 183 | 118, 95, 170, 173 | **228** | 0 | failed, counted |
+| AF_XDP, 3 | 54,432 | 3.87 | 85% | 23 | 904 | 155, 191, 209, 243 | **243** | 5,210 | void, set aside |
+| AF_XDP, 3 | 54,432 | 3.73 | 88% | 64 | 547 | 148, 167, 212, 259 | **259** | 11,875 | void, set aside |
+| AF_XDP, 1: stairs | 20,400 | | | 146 | | | | | not used |
+
+[The second series](../docs/performance.md#faults-near-capacity) is at f493778.
