@@ -34,12 +34,14 @@ public record Report(
     /**
      * One period of the run, which ends at {@code atS}. The maps are by cell.
      *
+     * @param clientLagMs the furthest that a thread of simulated clients fell behind, which lengthens their gaps
      * @param gapMs on clean links
      * @param rejoinS for the listeners of a cell that was out of service
      */
     public record Moment(
             double atS,
             long seated,
+            double clientLagMs,
             Map<String, Double> latencyP99Ms,
             Map<String, Double> framesPerDatagram,
             Map<String, Double> gapMs,

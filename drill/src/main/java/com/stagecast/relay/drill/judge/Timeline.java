@@ -20,6 +20,7 @@ final class Timeline {
             moments.add(new Report.Moment(
                     endNs / 1e9,
                     seated,
+                    evidence.tally.lagNs.getOrDefault(index, 0L) / 1e6,
                     new TreeMap<>(),
                     new TreeMap<>(),
                     new TreeMap<>(),

@@ -74,6 +74,7 @@ final class Crew {
             countHeads(period);
             tally.keyExchangeWaitNs = Math.max(tally.keyExchangeWaitNs, shard.takeKeyExchangeWaitNs());
             long lagNs = shard.takeLagNs();
+            tally.lagNs.put(period, lagNs);
             if (lagNs > lag.value()) {
                 lag = new Finding((double) lagNs, endNs, "a thread of simulated clients");
             }

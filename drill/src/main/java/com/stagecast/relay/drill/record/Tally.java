@@ -34,6 +34,9 @@ public final class Tally {
 
     public final SortedMap<Integer, Long> seated = new TreeMap<>();
 
+    /** The furthest that a thread of simulated clients fell behind in each period. */
+    public final SortedMap<Integer, Long> lagNs = new TreeMap<>();
+
     /** How many listeners got audio datagrams at an address of their own, by the server that first sent them. */
     public final SortedMap<String, Long> listenersByServer = new TreeMap<>();
 
@@ -123,6 +126,7 @@ public final class Tally {
         addCounts(sums, other.sums);
         addCounts(present, other.present);
         addCounts(seated, other.seated);
+        other.lagNs.forEach((period, ns) -> lagNs.merge(period, ns, Math::max));
         addCounts(listenersByServer, other.listenersByServer);
         other.examples.forEach((key, findings) -> findings.forEach(finding -> addExample(key, finding)));
         other.worst.forEach((key, finding) -> measure(key, finding.value(), finding.atNs(), finding.what()));

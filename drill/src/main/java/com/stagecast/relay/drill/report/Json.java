@@ -64,6 +64,7 @@ final class Json {
     private static void moment(ObjectNode json, Report.Moment moment) {
         put(json, "at_s", moment.atS());
         json.put("seated", moment.seated());
+        put(json, "client_lag_ms", moment.clientLagMs());
         putAll(json.putObject(Key.LATENCY_P99_MS.word()), moment.latencyP99Ms());
         putAll(json.putObject(Key.FRAMES_PER_DATAGRAM.word()), moment.framesPerDatagram());
         putAll(json.putObject("gap_ms_on_clean_links"), moment.gapMs());

@@ -41,6 +41,11 @@ final class Page {
         page.chart("Capture to play at p99, ms", cells, Report.Moment::latencyP99Ms, Key.LATENCY_P99_MS);
         page.chart("Frames in a datagram", cells, Report.Moment::framesPerDatagram, Key.FRAMES_PER_DATAGRAM);
         page.chart("Listeners seated", List.of("all"), at -> Map.of("all", (double) at.seated()), Key.LISTENERS_PEAK);
+        page.chart(
+                "Lag of the simulated clients, which is part of their gaps, ms",
+                List.of("all"),
+                at -> at.clientLagMs() > 0 ? Map.of("all", at.clientLagMs()) : Map.of(),
+                Key.GAP_MS);
         page.tables();
         return page.html.append("</html>\n").toString();
     }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -188,6 +189,18 @@ class SilencesTest {
             run.playAll(run.seat());
             assertThat(run.judge().verdict()).isEqualTo(Verdict.VOID);
         }
+    }
+
+    @Test
+    void theTimelineGivesTheWorstLagOfAnyThreadInEachPeriod() {
+        Broadcast run = new Broadcast(1, "");
+        run.playAll(run.seat());
+        run.tally.lagNs.put(1, 90_000_000L);
+        Tally otherThread = new Tally();
+        otherThread.lagNs.putAll(Map.of(1, 20_000_000L, 2, 30_000_000L));
+        run.tally.add(otherThread);
+
+        assertThat(run.judge().timeline()).map(Report.Moment::clientLagMs).startsWith(0.0, 90.0, 30.0);
     }
 
     @Test
