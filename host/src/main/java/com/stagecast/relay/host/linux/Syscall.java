@@ -33,6 +33,7 @@ public enum Syscall {
     SETPRIORITY(141, 140),
     PRCTL(157, 167),
     GETTID(186, 178),
+    SCHED_SETAFFINITY(203, 122),
     CLOCK_GETTIME(228, 113),
     EPOLL_CTL(233, 21),
     PPOLL(271, 73),

@@ -1,6 +1,7 @@
 package com.stagecast.relay.host.swarm;
 
 import com.stagecast.relay.host.Loop;
+import com.stagecast.relay.host.linux.Affinity;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
 import com.stagecast.relay.host.linux.Socket;
@@ -102,6 +103,15 @@ public final class Swarm extends Loop {
     /** For servers anywhere: each client has its own socket on this address, so the limit on open files applies. */
     public static Swarm onPorts(String name, Address ip) throws IOException {
         return new Swarm(name, new Epoll(), ip, false);
+    }
+
+    /** For any thread: keeps this swarm on one core, so that the scheduler cannot put two busy ones together. */
+    public void keepTo(int core) {
+        ask(() -> {
+                    Affinity.keepTo(core);
+                    return core;
+                })
+                .join();
     }
 
     /** A new client, with a fresh address and no machine yet. */

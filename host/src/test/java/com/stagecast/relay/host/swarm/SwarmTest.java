@@ -2,6 +2,7 @@ package com.stagecast.relay.host.swarm;
 
 import static com.stagecast.relay.host.Probe.LOOPBACK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Probe;
@@ -11,8 +12,11 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +33,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SwarmTest {
+    @Test
+    void keepsToTheCoreThatItIsGivenOrSaysWhyNot() throws Exception {
+        int core = Integer.parseInt(allowedCores().split("[-,]", -1)[0]);
+        try (Swarm swarm = open(true)) {
+            swarm.keepTo(core);
+
+            assertThat(swarm.ask(SwarmTest::allowedCores).join()).isEqualTo(Integer.toString(core));
+            assertThatThrownBy(() -> swarm.keepTo(9999)).hasMessageContaining("cannot keep a thread on core 9999");
+        }
+    }
+
+    private static String allowedCores() {
+        try (Stream<String> status = Files.lines(Path.of("/proc/thread-self/status"))) {
+            return status.filter(line -> line.startsWith("Cpus_allowed_list:"))
+                    .findFirst()
+                    .orElseThrow()
+                    .split("\t", -1)[1];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void eachClientHasItsOwnAddressAndGetsOnlyItsOwnDatagrams(boolean sharedSocket) throws Exception {

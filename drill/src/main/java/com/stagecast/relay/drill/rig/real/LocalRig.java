@@ -1,11 +1,13 @@
 package com.stagecast.relay.drill.rig.real;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.host.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -125,13 +127,15 @@ public final class LocalRig extends RealRig {
 
     private void addShards(Scenario scenario, Director director, Alone premises) throws IOException {
         // Voice servers that have cores of their own leave most of these to the clients.
-        int cores = Runtime.getRuntime().availableProcessors();
-        for (int i = shardsFor(scenario, premises.voice().isPinned() ? cores * 4 / 5 : cores / 2); i > 0; i--) {
-            add(new SwarmShard(
-                    premises.network().swarm("clients-" + i, false),
-                    director,
-                    Integer.MAX_VALUE,
-                    UnaryOperator.identity()));
+        boolean pinned = premises.voice().isPinned();
+        List<Integer> cores = Cpus.allowed().numbers();
+        int shards = pinned ? shardsFor(scenario, cores.size() * 9 / 10) : shardsFor(scenario);
+        for (int i = 0; i < shards; i++) {
+            Swarm swarm = premises.network().swarm("clients-" + (i + 1), false);
+            add(new SwarmShard(swarm, director, Integer.MAX_VALUE, UnaryOperator.identity()));
+            if (pinned && i < shards - 1) { // the last has only speakers
+                swarm.keepTo(cores.get(i));
+            }
         }
     }
 
