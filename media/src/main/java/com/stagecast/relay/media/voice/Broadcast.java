@@ -34,12 +34,17 @@ final class Broadcast {
     private static final long FEED_SUSPECT_NS = 300 * Timing.MS;
 
     /**
-     * The least that a nearly full server promises. It outlasts the moment in which a lost neighbour's listeners arrive,
-     * or its own would ask for cover too. With a near listener's slack and round trip, it makes a gap of 160 ms.
+     * What a nearly full server adds to its promise. It outlasts the moment in which a lost neighbour's listeners arrive,
+     * or its own would ask for cover too.
      */
+    private static final long TIGHT_MARGIN_NS = 20 * Timing.MS;
+
+    /** The margin ends here. With a near listener's slack and round trip, this makes a gap of 160 ms. */
     private static final long TIGHT_PROMISE_NS = 115 * Timing.MS;
 
-    private static final long LATE_NS = 120 * Timing.MS;
+    /** A server that is behind may skip a frame of this age, which leaves a far listener just time to play it. */
+    private static final long STALE_NS = 260 * Timing.MS;
+
     private static final int REPEATED_FRAMES = 6;
     private static final int FRAME_HEADER_BYTES = 32;
 
@@ -179,11 +184,11 @@ final class Broadcast {
         wave.dueNs = nowNs + promiseNs;
         long from = Math.max(wave.next, backlog.start());
         boolean chained = true;
-        boolean late = from < end && nowNs - backlog.get(from).captureNs() > LATE_NS && fanOut.isBehind(nowNs);
+        boolean late = from < end && isStale(from, nowNs) && fanOut.isBehind(nowNs);
         int leftOut = fanOut.congestion.framesToLeaveOut(nowNs);
         if (late || (leftOut > 0 && from < end)) {
             // One datagram is all there is time or room for, and the newest frames can still be played.
-            long kept = late ? firstThatFits(from, end) : Math.min(end - 1, from + leftOut);
+            long kept = late ? firstWorthSending(from, end, nowNs) : Math.min(end - 1, from + leftOut);
             chained = kept == from;
             (late ? fanOut.skipped : fanOut.thinned).add((kept - from) * wave.seats.size());
             from = kept;
@@ -239,6 +244,19 @@ final class Broadcast {
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
     }
 
+    private boolean isStale(long index, long nowNs) {
+        return nowNs - backlog.get(index).captureNs() > STALE_NS;
+    }
+
+    /** Skips only frames that are stale and do not fit. What then overflows goes with the wave's next turn. */
+    private long firstWorthSending(long from, long to, long nowNs) {
+        long first = firstThatFits(from, to);
+        while (first > from && !isStale(first - 1, nowNs)) {
+            first--;
+        }
+        return first;
+    }
+
     /** The first of the frames up to {@code to} that fit one datagram together. The last one always does. */
     private long firstThatFits(long from, long to) {
         int bytes = 0;
@@ -265,7 +283,8 @@ final class Broadcast {
     }
 
     private long leastPromiseNs() {
-        return bundling.isTight() && bundling.frames() >= Bundling.MAX_FRAMES ? TIGHT_PROMISE_NS : 0;
+        long tightNs = Math.min(TIGHT_PROMISE_NS, bundling.frames() * USUAL_FRAME_NS + GRACE_NS + TIGHT_MARGIN_NS);
+        return bundling.isTight() && bundling.frames() >= Bundling.MAX_FRAMES ? tightNs : 0;
     }
 
     private boolean isLull(long nowNs) {

@@ -100,9 +100,9 @@ final class Bundling {
         return forced || frames >= MAX_FRAMES;
     }
 
-    /** Whether the server is all but full with nothing more to gain by bundling, or one frame more was not enough. */
+    /** Whether the server is all but full with nothing more to gain by bundling, or still tight at two frames more. */
     boolean isExhausted() {
-        return (full && !hasReserve()) || surge.frames() > MAX_FRAMES + 1;
+        return (full && !hasReserve()) || (surge.frames() > MAX_FRAMES + 1 && isTight());
     }
 
     /** The network has been sent too much. */
