@@ -65,6 +65,93 @@ class NearCapacityTest {
         assertThat(show.mostMissed()).isZero();
     }
 
+    /** More frames pile up than a datagram holds, and there is no standby to send the first of them. */
+    @Test
+    void aServerThatStoodStillSendsWhatOverflowsInItsNextTurn() {
+        Show show = new Show(Scale.of(1, 1, LISTENERS_EACH), 1);
+        show.frameBytes = 160;
+        Core core = fill(show, 1).getFirst();
+        show.run(500);
+
+        core.work(90 * Timing.MS);
+        show.run(2000);
+
+        assertThat(show.worstGapMs()).isGreaterThan(140);
+        assertThat(show.mostMissed()).isZero();
+    }
+
+    @Test
+    void aListenerWhoIsCoveredDoesNotKeepPingingItsSilentServer() {
+        Show show = new Show(Scale.of(1, 2, 100), 1);
+        Phone phone = show.seat(1, 20).getFirst();
+        SimProcess server = show.serverOf(phone).process();
+        List<Long> sentNs = new ArrayList<>();
+        show.loses = (from, to, _) -> {
+            if (from.equals(phone.process.address()) && to.equals(server.address())) {
+                sentNs.add(show.world.nowNs());
+            }
+            return false;
+        };
+
+        server.pause();
+        show.run(560);
+
+        assertThat(sentNs).hasSize(1);
+    }
+
+    /** It sends its newest frames as it wakes, but then has a socket full of requests to read. */
+    @Test
+    void aServerThatStillLagsAfterAPauseIsStillCovered() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 4);
+        fill(show, 6);
+        SimNode server = show.serverOf(show.phones.getFirst());
+        Phone phone = show.phones.getFirst();
+        show.run(5); // into a pass, so that waves wait out the pause
+
+        show.cores.get(server.process().address()).work(300 * Timing.MS);
+        show.run(700);
+        phone.startCounting();
+        show.run(240);
+
+        assertThat(phone.receivedAudio)
+                .as("more than one stream has at three frames")
+                .isGreaterThan(5);
+    }
+
+    /** It answers a ping and its repeats together as it wakes, and a long round trip would make them slow to doubt it. */
+    @Test
+    void onePauseOfAServerDoesNotLengthenItsListenersRoundTrips() {
+        Show show = new Show(Scale.of(1, 3, 100), 1);
+        List<Phone> crowd = show.seat(150, 20);
+        SimNode server = show.serverOf(crowd.getFirst());
+        server.process().pause();
+        show.run(300);
+        server.process().resume();
+        show.run(400);
+
+        assertThat(crowd).allMatch(phone -> phone.machine.stats().rttNs() < 25 * Timing.MS);
+    }
+
+    @Test
+    void aServerThatStillPacksFiveFramesButHasTimeAgainIsNotWaitedFor() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
+        fill(show, 6);
+        SimNode server = show.serverOf(show.phones.getFirst());
+        Core core = show.cores.get(server.process().address());
+        core.audioCostNs = COST_NS * 2;
+        show.run(1000);
+        core.audioCostNs = COST_NS;
+        show.run(250);
+        show.phones.forEach(Phone::startCounting);
+        assertThat(server.process().counters().get("frames_per_datagram").value())
+                .isGreaterThanOrEqualTo(5);
+
+        show.kill(server);
+        show.run(1000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+    }
+
     @Test
     void serversThatAreShortOfCpuPackMoreThanThreeFramesOnlyWhileItLasts() {
         Show show = new Show(Scale.of(1, 2, LISTENERS_EACH), 1);

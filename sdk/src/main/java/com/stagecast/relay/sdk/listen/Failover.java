@@ -188,11 +188,13 @@ final class Failover {
     }
 
     /**
-     * A server that wakes from a pause keeps its promises with old frames, and skips others, until it has read its socket.
-     * A slow one keeps them with beacons, for as long as nobody speaks.
+     * A server that wakes from a pause keeps its promises with old frames, and skips others, until it has read its socket,
+     * and then still lags. A slow one keeps them with beacons, for as long as nobody speaks.
      */
     private static boolean hasCaughtUp(Line server, Line standby, long nowNs) {
-        boolean worse = (server.skips() && !standby.skips()) || (server.isSlow() && !standby.isSlow());
+        boolean worse = (server.skips() && !standby.skips())
+                || (server.isSlow() && !standby.isSlow())
+                || server.lagsMoreThan(standby);
         return !standby.newest.isAfter(server.newest) && !(worse && standby.isPlaying(nowNs));
     }
 

@@ -46,6 +46,9 @@ final class Line {
     private static final long NEAR_RTT_NS = 20 * Timing.MS;
     private static final long LONGEST_SLACK_NS = 115 * Timing.MS;
 
+    /** Six frames against one. */
+    private static final long BUNDLES_DIFFER_NS = 100 * Timing.MS;
+
     private static final int MOST_MISSED_AT_ONCE = 20;
 
     /** Missed frames are forgiven at 8 a second. One long burst is forgiven before the standby could take over. */
@@ -93,6 +96,7 @@ final class Line {
     private long stampUs;
     private long promisedByNs;
     private long soundSinceNs;
+    private long promiseNs;
     private long holdNs;
     private long audioNs;
     private int missed;
@@ -258,6 +262,11 @@ final class Line {
         return skips;
     }
 
+    /** Whether it is busy, and asks for more time than the other by more than any size of bundle explains. */
+    boolean lagsMoreThan(Line other) {
+        return isBusy() && promiseNs - other.promiseNs > BUNDLES_DIFFER_NS;
+    }
+
     long promisedByNs() {
         return promisedByNs;
     }
@@ -318,11 +327,12 @@ final class Line {
 
     void onPong(Reply.Pong pong, long nowNs) {
         long askedNs = Math.min(pong.askedNs(), nowNs);
-        pongedNs = nowNs;
         clock.onAnswer(askedNs, pong.serverUs(), nowNs);
-        // The lesser of two samples follows a change of network, but not one stall.
-        rttNs = Math.min(nowNs - askedNs, lastRttNs);
-        lastRttNs = nowNs - askedNs;
+        // The lesser of two samples follows a change of network, but not one stall. Pings that overlap are one sample.
+        boolean overlaps = askedNs < pongedNs;
+        rttNs = Math.min(nowNs - askedNs, overlaps ? rttNs : lastRttNs);
+        lastRttNs = Math.min(nowNs - askedNs, overlaps ? lastRttNs : Long.MAX_VALUE);
+        pongedNs = nowNs;
         if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs && clock.isKnown()) {
             unansweredSinceNs = 0;
             claiming = false;
@@ -352,7 +362,8 @@ final class Line {
             hasSounded = true;
             feedAlive = head.feedAlive();
             holdNs = head.holdMs() * Timing.MS;
-            promisedByNs = nowNs + head.nextMs() * Timing.MS + slackNs();
+            promiseNs = head.nextMs() * Timing.MS;
+            promisedByNs = nowNs + promiseNs + slackNs();
         }
     }
 
@@ -379,7 +390,8 @@ final class Line {
         return keys != null && nowNs >= pingDueNs(nowNs);
     }
 
-    void ping(Request.Ping ping, long nowNs) {
+    /** A ping that is not pressing is repeated slowly, so that a server does not wake to several from each listener. */
+    void ping(Request.Ping ping, boolean pressing, long nowNs) {
         send(ping);
         pingedNs = nowNs;
         pings = Math.min(pings + 1, FIRST_PINGS);
@@ -389,7 +401,7 @@ final class Line {
         longestNs = claiming && isSound(nowNs) && nowNs > unansweredSinceNs ? CLAIM_AGAIN_NS : longestNs;
         boolean atRisk = nowNs - unansweredSinceNs >= LEASE_AT_RISK_NS;
         longestNs = atRisk && isPlaying(nowNs) ? Math.min(longestNs, LAST_CHANCE_AGAIN_NS) : longestNs;
-        boolean spare = isBusy() && !atRisk;
+        boolean spare = (isBusy() || !pressing) && !atRisk;
         pingAtNs = nowNs + (spare ? LONGEST_PING_AGAIN_NS : Math.min(rttNs + pingAgainNs, longestNs));
         pingAgainNs = Math.min(pingAgainNs * 3 / 2, LONGEST_PING_AGAIN_NS);
     }

@@ -147,16 +147,18 @@ final class Lines {
         if (server != null) {
             if (server.isPingDue(nowNs)) {
                 String name = standby == null ? "" : standby.server();
+                boolean covered = promisedByAnotherNs(server, nowNs) != 0 && !gate.isLossy(nowNs);
                 server.ping(
                         new Request.Ping(
                                 nowNs, true, wantsRepeats, name, failed, queuedMs(server, nowNs), server.missed()),
+                        !covered,
                         nowNs);
             }
             dueNs = Math.min(dueNs, server.onTick());
         }
         if (standby != null) {
             if (standby.isPingDue(nowNs)) {
-                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, "", "", 0, 0), nowNs);
+                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, "", "", 0, 0), true, nowNs);
             }
             dueNs = Math.min(dueNs, standby.onTick());
         }
