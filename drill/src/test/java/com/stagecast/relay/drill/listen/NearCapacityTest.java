@@ -118,18 +118,19 @@ class NearCapacityTest {
                 .isGreaterThan(5);
     }
 
-    /** It answers a ping and its repeats together as it wakes, and a long round trip would make them slow to doubt it. */
+    /** Three such frames fill a datagram, so larger bundles save nothing, and some frames have to go. */
     @Test
-    void onePauseOfAServerDoesNotLengthenItsListenersRoundTrips() {
-        Show show = new Show(Scale.of(1, 3, 100), 1);
-        List<Phone> crowd = show.seat(150, 20);
-        SimNode server = show.serverOf(crowd.getFirst());
-        server.process().pause();
-        show.run(300);
-        server.process().resume();
-        show.run(400);
+    void aServerThatStaysBehindSendsItsNewestFramesSoThatFarListenersStillHear() {
+        Show show = new Show(Scale.of(1, 1, LISTENERS_EACH + 1), 1);
+        show.frameBytes = 320;
+        Phone far = show.phone(show.token("far"), ListenerOptions.DEFAULT, 200);
+        fill(show, 1).getFirst().audioCostNs = COST_NS * 7 / 5;
+        show.run(4000);
 
-        assertThat(crowd).allMatch(phone -> phone.machine.stats().rttNs() < 25 * Timing.MS);
+        far.startCounting();
+        show.run(3000);
+
+        assertThat(far.played).as("of 150").isGreaterThan(120);
     }
 
     @Test

@@ -42,7 +42,10 @@ final class Broadcast {
     /** The margin ends here. With a near listener's slack and round trip, this makes a gap of 160 ms. */
     private static final long TIGHT_PROMISE_NS = 115 * Timing.MS;
 
-    /** A server that is behind may skip a frame of this age, which leaves a far listener just time to play it. */
+    /** A server that is behind skips frames of this age if they overflow a datagram, and did in the last turn too. */
+    private static final long LATE_NS = 120 * Timing.MS;
+
+    /** The same in the first turn, since one stall is made up in the next. Near listeners can still play these. */
     private static final long STALE_NS = 260 * Timing.MS;
 
     private static final int REPEATED_FRAMES = 6;
@@ -184,11 +187,12 @@ final class Broadcast {
         wave.dueNs = nowNs + promiseNs;
         long from = Math.max(wave.next, backlog.start());
         boolean chained = true;
-        boolean late = from < end && isStale(from, nowNs) && fanOut.isBehind(nowNs);
+        long staleBeforeNs = nowNs - (wave.overflowed ? LATE_NS : STALE_NS);
+        boolean late = from < end && backlog.get(from).captureNs() < staleBeforeNs && fanOut.isBehind(nowNs);
         int leftOut = fanOut.congestion.framesToLeaveOut(nowNs);
         if (late || (leftOut > 0 && from < end)) {
             // One datagram is all there is time or room for, and the newest frames can still be played.
-            long kept = late ? firstWorthSending(from, end, nowNs) : Math.min(end - 1, from + leftOut);
+            long kept = late ? firstWorthSending(from, end, staleBeforeNs) : Math.min(end - 1, from + leftOut);
             chained = kept == from;
             (late ? fanOut.skipped : fanOut.thinned).add((kept - from) * wave.seats.size());
             from = kept;
@@ -198,7 +202,8 @@ final class Broadcast {
         // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
         writeHead(promiseNs, from, chained, nowNs);
         wave.next = send(wave, from, end);
-        if (wave.next < end) {
+        wave.overflowed = wave.next < end;
+        if (wave.overflowed) {
             fanOut.enqueue(wave, nowNs);
         }
     }
@@ -244,14 +249,10 @@ final class Broadcast {
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
     }
 
-    private boolean isStale(long index, long nowNs) {
-        return nowNs - backlog.get(index).captureNs() > STALE_NS;
-    }
-
     /** Skips only frames that are stale and do not fit. What then overflows goes with the wave's next turn. */
-    private long firstWorthSending(long from, long to, long nowNs) {
+    private long firstWorthSending(long from, long to, long staleBeforeNs) {
         long first = firstThatFits(from, to);
-        while (first > from && !isStale(first - 1, nowNs)) {
+        while (first > from && backlog.get(first - 1).captureNs() >= staleBeforeNs) {
             first--;
         }
         return first;

@@ -26,6 +26,9 @@ final class Wave {
     /** When it must be sent something, as its listeners were promised. */
     long dueNs;
 
+    /** Whether its last datagram had no room for all its frames. */
+    boolean overflowed;
+
     boolean queued;
     long queuedNs;
 

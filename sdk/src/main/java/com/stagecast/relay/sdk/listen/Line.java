@@ -327,12 +327,11 @@ final class Line {
 
     void onPong(Reply.Pong pong, long nowNs) {
         long askedNs = Math.min(pong.askedNs(), nowNs);
-        clock.onAnswer(askedNs, pong.serverUs(), nowNs);
-        // The lesser of two samples follows a change of network, but not one stall. Pings that overlap are one sample.
-        boolean overlaps = askedNs < pongedNs;
-        rttNs = Math.min(nowNs - askedNs, overlaps ? rttNs : lastRttNs);
-        lastRttNs = Math.min(nowNs - askedNs, overlaps ? lastRttNs : Long.MAX_VALUE);
         pongedNs = nowNs;
+        clock.onAnswer(askedNs, pong.serverUs(), nowNs);
+        // The lesser of two samples follows a change of network, but not one stall.
+        rttNs = Math.min(nowNs - askedNs, lastRttNs);
+        lastRttNs = nowNs - askedNs;
         if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs && clock.isKnown()) {
             unansweredSinceNs = 0;
             claiming = false;
