@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -146,6 +147,30 @@ class NearCapacityTest {
         show.phones.forEach(Phone::startCounting);
         assertThat(server.process().counters().get("frames_per_datagram").value())
                 .isGreaterThanOrEqualTo(5);
+
+        show.kill(server);
+        show.run(1000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+    }
+
+    @Test
+    void aServerThatIsLostJustAfterAHiccupIsNotWaitedFor() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
+        fill(show, 6);
+        SimNode server = show.serverOf(show.phones.getFirst());
+        Core core = show.cores.get(server.process().address());
+        Counter frames = server.process().counters().get("frames_per_datagram");
+        core.audioCostNs = COST_NS * 3 / 2;
+        show.run(2000);
+        assertThat(frames.value()).isEqualTo(4);
+        for (int hiccups = 0; hiccups < 20 && frames.value() == 4; hiccups++) {
+            core.work(8 * Timing.MS);
+            show.run(20);
+        }
+        show.run(60);
+        assertThat(frames.value()).isEqualTo(5);
+        show.phones.forEach(Phone::startCounting);
 
         show.kill(server);
         show.run(1000);

@@ -16,7 +16,6 @@ final class Bundling {
     private static final double RUSH_LOAD = 0.5;
 
     private static final double FULL_LOAD = 0.9;
-    private static final double FULL_LOAD_WITH_RESERVE = 0.97;
 
     /** Listeners wait longer for a full server, also if it has died. So one hiccup must not make it say that it is. */
     private static final long FULL_AFTER_NS = 400 * Timing.MS;
@@ -45,7 +44,7 @@ final class Bundling {
     private long deepestSinceNs;
     private double load;
     private long spareNs;
-    private boolean full;
+    private boolean exhausted;
     private long raisedNs;
     private long tightNs;
 
@@ -102,7 +101,7 @@ final class Bundling {
 
     /** Whether the server is all but full with nothing more to gain by bundling, or still tight at two frames more. */
     boolean isExhausted() {
-        return (full && !hasReserve()) || (surge.frames() > MAX_FRAMES + 1 && isTight());
+        return exhausted;
     }
 
     /** The network has been sent too much. */
@@ -119,8 +118,9 @@ final class Bundling {
 
     void adapt(long nowNs) {
         load = env.load();
-        spareNs = load > (hasReserve() ? FULL_LOAD_WITH_RESERVE : FULL_LOAD) ? spareNs : nowNs;
-        full = nowNs - spareNs >= FULL_AFTER_NS;
+        boolean full = (!hasReserve() && load > FULL_LOAD) || (surge.frames() > MAX_FRAMES + 1 && isTight());
+        spareNs = full ? spareNs : nowNs;
+        exhausted = nowNs - spareNs >= FULL_AFTER_NS;
         surge.ease(load, nowNs);
         if (forced) {
             set(Math.max(framesForCpu, surge.frames()));
