@@ -33,6 +33,20 @@ class NearCapacityTest {
         assertThat(show.phones).allMatch(phone -> phone.machine.standby() != null);
     }
 
+    /** They need four frames before the loss. If their own listeners asked for cover too, no bundle would be enough. */
+    @Test
+    void serversThatAreAlreadyShortOfCpuTakeALostOnesListenersWithoutTopplingEachOther() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 3);
+        fill(show, 6).forEach(core -> core.audioCostNs = COST_NS * 157 / 100);
+        show.run(500);
+
+        show.kill(show.serverOf(show.phones.getFirst()));
+        show.run(3000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+        assertThat(show.mostMissed()).isZero();
+    }
+
     /** Frames may be lost, since that standby is past its capacity. But it must not turn anybody away. */
     @ParameterizedTest
     @ValueSource(ints = {8, 9})

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -32,6 +33,12 @@ final class Bundling {
     /** What listeners are given to report on the largest bundles. */
     private static final long DRAIN_NS = Timing.SECOND;
 
+    /** Covers are a crowd if, at their rate, they would outnumber the server's own listeners in this time. */
+    private static final long TRICKLE_NS = 10 * Timing.SECOND;
+
+    private static final long TRICKLE_AT_ONCE_NS = TRICKLE_NS / 50;
+    private static final long CROWD_NS = Timing.SECOND;
+
     private final Env env;
     private final boolean forced;
     private final Counter gauge;
@@ -45,6 +52,8 @@ final class Bundling {
     private double load;
     private long spareNs;
     private boolean exhausted;
+    private long coversUntilNs;
+    private long crowdUntilNs;
     private long raisedNs;
     private long tightNs;
 
@@ -99,9 +108,22 @@ final class Bundling {
         return forced || frames >= MAX_FRAMES;
     }
 
-    /** Whether the server is all but full with nothing more to gain by bundling, or still tight at two frames more. */
-    boolean isExhausted() {
-        return exhausted;
+    /** Another server's listener has asked for cover. */
+    void onCover(long nowNs) {
+        var trickle = new Allowance.Rate(TRICKLE_NS / Math.max(1, listeners.value()), TRICKLE_AT_ONCE_NS);
+        if (trickle.isSpent(coversUntilNs, nowNs)) {
+            crowdUntilNs = nowNs + CROWD_NS;
+        } else {
+            coversUntilNs = trickle.spend(coversUntilNs, nowNs);
+        }
+    }
+
+    /**
+     * Whether the server is all but full with nothing more to gain by bundling, or still tight at two frames more. One that
+     * covers a crowd says so at its first frame more, since its own listeners' covers would then topple the cell.
+     */
+    boolean isExhausted(long nowNs) {
+        return exhausted || (nowNs < crowdUntilNs && surge.frames() > MAX_FRAMES);
     }
 
     /** The network has been sent too much. */

@@ -129,7 +129,7 @@ final class FanOut {
      */
     boolean isBusy(long nowNs) {
         boolean slight = bundling.hasReserve() && lagNs(nowNs) <= SLIGHT_LAG_NS;
-        return (isBehind(nowNs) && !slight) || bundling.isExhausted() || congestion.isCongested(nowNs);
+        return (isBehind(nowNs) && !slight) || bundling.isExhausted(nowNs) || congestion.isCongested(nowNs);
     }
 
     /** Starts the body of the next {@link #send}, whose head the caller writes. */

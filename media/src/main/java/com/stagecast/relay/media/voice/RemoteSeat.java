@@ -182,6 +182,9 @@ final class RemoteSeat extends Seat {
             // A second stream for everybody would keep a full network full, and an answer would bring the next request.
             server.env.counters().dropped("cover_while_congested").increment();
         } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
+            if (!plays) {
+                server.fanOut.bundling.onCover(nowNs);
+            }
             coverEndNs = nowNs + coverNs;
             place(nowNs);
             if (!plays || server.mayCoverAgain(nowNs)) {
