@@ -43,6 +43,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Encrypting once for many listeners](encrypting-once.md)
 - [Audio on a core that the JVM also wants](sharing-a-core.md)
 - [A survivor that stands still: audio had starved the compiler](a-survivor-stands-still.md)
+- [Where a failover's 200 ms go](margin-in-a-failover.md)
 - [A voice server's first seconds](start-up.md)
 
 ## Browsers

@@ -90,7 +90,7 @@ and the cell's bundles grew just after the gap, as they do when a server has sto
 [The second series](../docs/performance.md#faults-near-capacity) is at f493778. It **failed** in the same mode, and I stopped it too. The host was slower than on the day of the fallback sizes: its stairs held 43,248 and 53,760 listeners, and the drill had 57,456.
 So neither series says whether these changes, or the watcher's 1%, cost capacity. A run of `tools/fanout/compare` could not say either: the C loop took 7 µs a delivery, not 5, and Mumble held in one run of three. We gave it up in its second round.
 
-Where to look next:
+Where to look next, as [we then did](margin-in-a-failover.md):
 
 - **2,020 frames lost with no gap over 197 ms,** within two seconds of the loss. A late wave gets one datagram, which holds about ten frames, and skips older ones that could still be played. A second datagram when only one or two are left over is untried.
 - **Gaps of over 200 ms during the joins,** twice, each in a run whose clients lagged by 160 to 180 ms. The report should say when they lagged, so that their stall can be told from a server's.
