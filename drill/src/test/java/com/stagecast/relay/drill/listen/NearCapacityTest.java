@@ -47,6 +47,24 @@ class NearCapacityTest {
         assertThat(show.mostMissed()).isZero();
     }
 
+    @Test
+    void aServerThatIsLostWhileItCoversForAnotherCostsFarListenersUnder500Ms() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH + 20), 2);
+        for (int n = 0; n < 120; n++) {
+            show.phone(show.token("far" + n), ListenerOptions.DEFAULT, 200);
+        }
+        List<Core> cores = fill(show, 6);
+        cores.forEach(core -> core.audioCostNs = COST_NS * 5 / 4);
+        show.run(2000);
+        cores.getFirst().work(150 * Timing.MS);
+        show.run(700);
+
+        show.kill(show.nodes(Role.VOICE, 0).getLast());
+        show.run(2000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
+    }
+
     /** Frames may be lost, since that standby is past its capacity. But it must not turn anybody away. */
     @ParameterizedTest
     @ValueSource(ints = {8, 9})

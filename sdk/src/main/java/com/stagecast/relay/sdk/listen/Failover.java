@@ -216,7 +216,9 @@ final class Failover {
     private long patienceNs(Line server, long nowNs) {
         if (server.isBusy()) {
             long spentNs = Math.max(0, server.holdNs() - PATIENCE_NS / 2); // by bundles of more than three frames
-            return (gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS) - spentNs;
+            // A far listener's slack and trip to the standby leave no time. A queue on the way does not make it far.
+            long leftNs = LONGEST_GAP_NS - server.holdNs() - 2 * server.clock.bestRttNs();
+            return Math.min(leftNs, (gate.isLossy(nowNs) ? 2 * PATIENCE_NS : PATIENCE_NS) - spentNs);
         }
         long wantedNs = nowNs < patientUntilNs ? PATIENCE_NS : gate.isLossy(nowNs) ? server.holdNs() : 0;
         return Math.min(wantedNs, LONGEST_DETOUR_NS - server.holdNs() - server.slackNs() - server.rttNs());
