@@ -87,8 +87,26 @@ and the cell's bundles grew just after the gap, as they do when a server has sto
 | AF_XDP, 3 | 54,432 | 3.73 | 88% | 64 | 547 | 148, 167, 212, 259 | **259** | 11,875 | void, set aside |
 | AF_XDP, 1: stairs | 20,400 | | | 146 | | | | | not used |
 
-[The second series](../docs/performance.md#faults-near-capacity) is at f493778. It **failed** in the same mode, and I stopped it too. The host was slower than on the day of the fallback sizes: its stairs held 43,248 and 53,760 listeners, and the drill had 57,456.
+The second series is at f493778. It **failed** in the same mode, and I stopped it too. The host was slower than on the day of the fallback sizes: its stairs held 43,248 and 53,760 listeners, and the drill had 57,456.
 So neither series says whether these changes, or the watcher's 1%, cost capacity. A run of `tools/fanout/compare` could not say either: the C loop took 7 µs a delivery, not 5, and Mumble held in one run of three. We gave it up in its second round.
+
+Its drills had the fallback sizes. The last two rows are single runs outside the rule.
+
+| Path, frames asked | Listeners | Frames a datagram | Load | Withheld | Lag, ms | Gap in ms: broker, bridge, server paused, server lost | Worst gap | Frames lost | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| UDP, 1: stairs | 12,276 | | | 160 | | | | | not used |
+| UDP, 1: stairs | 15,152 | | | 22 | | | | | not used |
+| UDP, 1 | 19,840 | 1.16 | 99% | 64 | 152 | 83, 85, 198, 94 | **198** | 0 | failed, set aside |
+| UDP, 1 | 19,840 | 1.05 | 93% | 5 | 25 | 63, 48, 95, 93 | 95 | 0 | passed, counted |
+| UDP, 1 | 19,840 | 1.07 | 96% | 2 | 33 | 58, 67, 90, 94 | 94 | 0 | passed, set aside |
+| AF_XDP, 3: stairs | 53,760 | | | 30 | | | | | not used |
+| AF_XDP, 3: stairs | 43,248 | | | 14 | | | | | not used |
+| AF_XDP, 3 | 57,456 | 3.62 | 89% | 22 | 166 | 212, 138, 202, 316 | **316** | 257 | failed, set aside |
+| AF_XDP, 3 | 57,456 | 3.63 | 91% | 7 | 81 | 136, 118, 177, 197 | **197** | 2,020 | failed, counted |
+| AF_XDP, 3 | 57,456 | 3.41 | 85% | 3 | 107 | 131, 92, 199, 180 | 199 | 0 | passed, counted |
+| AF_XDP, 1: stairs | 23,120 | | | 8 | | | | | not used |
+| AF_XDP, 1 | 22,848 | 1.02 | 88% | 1 | 19 | 57, 47, 90, 89 | 90 | 0 | passed |
+| UDP, 3 | 46,656 | 3.45 | 89% | 27 | 161 | 137, 130, 178, 196 | **221** | 0 | failed, during the joins |
 
 Where to look next, as [we then did](margin-in-a-failover.md):
 

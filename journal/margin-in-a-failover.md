@@ -62,6 +62,9 @@ A server said it from five frames on, which one hiccup at four frames brings abo
 The second row looked harmless in 30 seeds. The insight was that a hiccup and a lost neighbour look the same in the waves' waits, but only the second comes with a crowd of covers.
 The price is that a second server, lost within a second of the first, is waited for, and that its lossy listeners get no repairs in that second.
 
+An independent check then found what my near listeners could not: for one 200 ms away, that wait came to **545 ms.** The patience for a busy server had never been cut to fit a long link, and the same loss at five frames
+had cost 521 ms before any of this. It now is (04e4b85). The same check saw the carried-over frames lengthen a far listener's gap after a lone server's stall, from 264 to 393 ms with 320-byte frames. That stands.
+
 ## Waking up
 
 Three pauses cost 190 to 226 ms although every cover had been answered in time. The gap came *after* the wake. The server sent its newest frames, its listeners dismissed their standbys,
@@ -71,3 +74,16 @@ Two answers to one delayed ping also pass for a long round trip, which adds up t
 a phone that really moves to a slower network would learn of it 3 s late, and that can break the 500 ms.
 
 Not built: a standby that starts to play when it misses its neighbour's heartbeat, with no request at all. It would save the wait and the burst together, but today's clients dismiss a standby that they have not asked.
+
+## Which runs count
+
+On slow days the [old rule](a-survivor-stands-still.md#which-runs-count) had fallen back on another day's capacity. After its two failed series, and after the runs above, I asked a second model to change the sizing.
+I told it that UDP 1 had just failed at the fallback size, with 107 ms at 97% load, and that some pauses of AF_XDP 3 had cost over 200 ms. It did not accept sizing as the cause of the failures.
+It also refused to let a drill shrink when its load is high. It wrote these changes before the series began, and all else stands:
+
+- The stairs' peaks are 26,000, 78,000, 32,000 and 66,000. Stairs that are off the top or the bottom move the peak by a quarter.
+- There is no fallback. A mode is drilled only after stairs with a figure and at most 15 core-seconds withheld. Until then it gets one set of stairs a turn.
+- A drill that is set aside only for a load over 95% undoes one enlargement. With none to undo, the second such drill brings fresh stairs, once.
+- The series may be resumed at the same commit, with every result and capacity kept.
+
+[The manual](../docs/performance.md#faults-near-capacity) has its runs.
