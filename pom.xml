@@ -19,8 +19,9 @@
     <module>api</module>
     <module>edge</module>
     <module>server</module>
-    <module>drill</module>
     <module>cli</module>
+    <module>drill</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>com.stagecast</groupId>
         <artifactId>relay-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.stagecast</groupId>
-      <artifactId>relay-drill</artifactId>
+      <artifactId>relay-server</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -22,25 +22,9 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>../scenarios</directory>
-        <includes>
-          <include>demo.toml</include>
-        </includes>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.stagecast</groupId>
-      <artifactId>relay-server</artifactId>
+      <artifactId>relay-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>com.stagecast</groupId>
@@ -29,6 +29,17 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../scenarios</directory>
+        <includes>
+          <include>demo.toml</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <!-- A simulation takes one thread, and its compiler and collector a few more. -->
       <plugin>
@@ -36,6 +47,23 @@
         <configuration>
           <forkCount>0.25C</forkCount>
         </configuration>
+      </plugin>
+      <!-- What the rig needs beyond the product's own jars. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>relay-sim,HdrHistogram</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/rig</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -30,5 +30,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,6 @@ import com.stagecast.relay.cli.admin.RoomCommand;
 import com.stagecast.relay.cli.admin.WebhookCommand;
 import com.stagecast.relay.cli.audio.ListenCommand;
 import com.stagecast.relay.cli.audio.SpeakCommand;
-import com.stagecast.relay.cli.bench.BenchCommand;
 import com.stagecast.relay.cli.cluster.DownCommand;
 import com.stagecast.relay.cli.cluster.InitCommand;
 import com.stagecast.relay.cli.cluster.KeysCommand;
@@ -15,8 +14,6 @@ import com.stagecast.relay.cli.cluster.NodeCommand;
 import com.stagecast.relay.cli.cluster.PrepareCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
 import com.stagecast.relay.cli.cluster.UpCommand;
-import com.stagecast.relay.cli.drill.DemoCommand;
-import com.stagecast.relay.cli.drill.DrillCommand;
 import com.stagecast.relay.cli.records.RecordsCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -44,8 +41,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
-            DemoCommand.class,
-            DrillCommand.class,
             UpCommand.class,
             DownCommand.class,
             TokenCommand.class,
@@ -61,7 +56,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SpeakCommand.class,
             ListenCommand.class,
             RecordsCommand.class,
-            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {
@@ -71,8 +65,12 @@ public final class Main {
         System.exit(commandLine().execute(args));
     }
 
-    public static CommandLine commandLine() {
+    /** The product's commands, and any that a module outside it adds. */
+    public static CommandLine commandLine(Object... moreCommands) {
         CommandLine stagecast = new CommandLine(new Main());
+        for (Object command : moreCommands) {
+            stagecast.addSubcommand(command);
+        }
         stagecast
                 .getCommandSpec()
                 .usageMessage()

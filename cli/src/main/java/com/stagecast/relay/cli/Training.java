@@ -1,6 +1,5 @@
 package com.stagecast.relay.cli;
 
-import com.stagecast.relay.drill.bench.Rehearsal;
 import com.stagecast.relay.server.local.ScratchFolder;
 import com.stagecast.relay.server.local.StartCache;
 import java.io.IOException;
@@ -9,7 +8,7 @@ import java.util.stream.Stream;
 
 /** What a start cache learns from: every role starting, the command line at work, and listeners joining. */
 public final class Training implements StartCache.Training {
-    private static final int LISTENERS = 20;
+    private static final int LISTENERS = 4;
 
     @Override
     public void run() throws IOException {

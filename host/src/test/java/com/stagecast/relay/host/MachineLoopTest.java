@@ -1,6 +1,6 @@
 package com.stagecast.relay.host;
 
-import static com.stagecast.relay.host.Probe.LOOPBACK;
+import static com.stagecast.relay.sim.Probe.LOOPBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sim.Probe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;

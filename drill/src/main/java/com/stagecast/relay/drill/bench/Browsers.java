@@ -1,10 +1,10 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.sdp.SdpException;
-import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.drill.isolation.Network;
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.ArrayList;

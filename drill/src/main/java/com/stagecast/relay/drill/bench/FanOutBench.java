@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Timing;

@@ -2,8 +2,8 @@ package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.drill.bench.peer.Peer;
 import com.stagecast.relay.drill.isolation.Network;
-import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;

@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.io.IOException;

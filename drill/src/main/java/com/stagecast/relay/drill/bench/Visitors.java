@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.host.swarm.Swarm;
-import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Frame;

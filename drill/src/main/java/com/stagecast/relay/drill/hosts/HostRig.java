@@ -12,7 +12,7 @@ import com.stagecast.relay.drill.rig.real.ProcessFleet;
 import com.stagecast.relay.drill.rig.real.RealRig;
 import com.stagecast.relay.drill.rig.real.SwarmShard;
 import com.stagecast.relay.drill.scenario.TimedFault;
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;

@@ -1,6 +1,6 @@
 package com.stagecast.relay.drill.isolation;
 
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package com.stagecast.relay.drill.soak;
 
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.soak.Visits.Visit;
-import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;

@@ -3,7 +3,7 @@ package com.stagecast.relay.drill.soak;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;

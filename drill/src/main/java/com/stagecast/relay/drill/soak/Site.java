@@ -6,7 +6,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.ClusterDir;
 import java.io.IOException;

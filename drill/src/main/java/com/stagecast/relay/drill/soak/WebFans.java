@@ -2,10 +2,10 @@ package com.stagecast.relay.drill.soak;
 
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.soak.Visits.Visit;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.sdp.SdpException;
-import com.stagecast.relay.host.swarm.SwarmClient;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

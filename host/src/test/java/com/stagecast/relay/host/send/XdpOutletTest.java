@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.host.MachineLoop;
-import com.stagecast.relay.host.Probe;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.sim.Probe;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;

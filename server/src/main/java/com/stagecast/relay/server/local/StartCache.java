@@ -25,6 +25,10 @@ import java.util.concurrent.TimeUnit;
  */
 public record StartCache(Path folder) {
     private static final String FOLDER_VARIABLE = "STAGECAST_START_CACHE";
+
+    /** A node's class path. A cache that is made with it also fits one that has more jars at its end. */
+    private static final String JARS_VARIABLE = "STAGECAST_NODE_JARS";
+
     private static final int SETTLED_AFTER_S = 20;
     private static final int TRAIN_WITHIN_MINUTES = 5;
 
@@ -120,6 +124,7 @@ public record StartCache(Path folder) {
                 .redirectOutput(log.toFile());
         // The user's cluster and token are none of its business.
         builder.environment().keySet().removeIf(name -> name.startsWith("STAGECAST_"));
+        builder.environment().put("CLASSPATH", System.getenv(JARS_VARIABLE));
         Process training = builder.start();
         var _ = training.onExit()
                 .completeOnTimeout(training, TRAIN_WITHIN_MINUTES, TimeUnit.MINUTES)

@@ -1,6 +1,6 @@
 package com.stagecast.relay.drill.bench.peer;
 
-import com.stagecast.relay.host.swarm.SwarmClient;
+import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;

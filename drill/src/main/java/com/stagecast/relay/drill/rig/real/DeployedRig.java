@@ -19,7 +19,7 @@ import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.scenario.Event;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;

@@ -7,7 +7,7 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.host.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;

@@ -1,0 +1,36 @@
+package com.stagecast.relay.drill.cli;
+
+import com.stagecast.relay.drill.fuzz.RandomScenario;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Prints the scenario that a seed stands for. */
+@Command(name = "random", description = "Prints a scenario with random faults, the same for the same seed.")
+public final class RandomCommand implements Runnable {
+    @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    private long seed;
+
+    @Option(names = "--harsh", description = "Piles faults up, and judges only the counts that must always be 0.")
+    private boolean harsh;
+
+    @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
+    private int faults;
+
+    @Option(names = "--listeners", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+    private int listeners = RandomScenario.USUAL_LISTENERS;
+
+    @Option(
+            names = "--settle",
+            paramLabel = "SECONDS",
+            description = "From one failure's end to the next; real processes need about 8. Default: ${DEFAULT-VALUE}.")
+    private double settleS = RandomScenario.USUAL_SETTLE_S;
+
+    @Override
+    public void run() {
+        if (faults < 0 || listeners < 1 || !(settleS >= 1 && settleS <= 600)) {
+            throw new IllegalArgumentException("--faults and --listeners must be positive, and --settle from 1 to 600");
+        }
+        int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
+        System.out.print(new RandomScenario(seed, harsh, count, listeners, settleS).toToml());
+    }
+}

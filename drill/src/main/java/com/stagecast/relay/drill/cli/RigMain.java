@@ -1,0 +1,14 @@
+package com.stagecast.relay.drill.cli;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.drill.cli.bench.BenchCommand;
+
+/** The {@code stagecast} command with the rig's subcommands. The launcher starts no node this way. */
+public final class RigMain {
+    private RigMain() {}
+
+    public static void main(String[] args) {
+        System.exit(Main.commandLine(new DemoCommand(), new DrillCommand(), new BenchCommand())
+                .execute(args));
+    }
+}

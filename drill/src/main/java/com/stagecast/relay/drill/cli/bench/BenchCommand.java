@@ -1,0 +1,17 @@
+package com.stagecast.relay.drill.cli.bench;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "bench",
+        description = "Measure what the relay costs on this machine.",
+        subcommands = {
+            FanOutCommand.class,
+            IdleBench.class,
+            JoinsCommand.class,
+            StartCommand.class,
+            SdkCommand.class,
+            DirectoryBench.class,
+            ApiBench.class
+        })
+public final class BenchCommand {}

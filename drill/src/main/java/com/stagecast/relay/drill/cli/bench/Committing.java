@@ -1,0 +1,66 @@
+package com.stagecast.relay.drill.cli.bench;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.roster.Claim;
+import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Queue;
+
+/** A voice server as its directory sees it: the real roster, with joins that come from no client. */
+final class Committing implements Machine {
+    private static final long ROOM = 1;
+    private static final int MAX_JOINING = 512;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Roster roster;
+    private final Runnable onCommitted;
+    private final Queue<String> waiting = new ArrayDeque<>();
+
+    Committing(NodeContext context, Runnable onCommitted) {
+        env = context.env();
+        mesh = new Mesh(context, Role.VOICE);
+        roster = new Roster(context, mesh);
+        this.onCommitted = onCommitted;
+    }
+
+    void join(Collection<String> participants) {
+        waiting.addAll(participants);
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        mesh.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        while (!waiting.isEmpty() && roster.joining() < MAX_JOINING) {
+            String participant = waiting.remove();
+            roster.join(ROOM, participant, null, env.nowNs(), new Claim.Holder() {
+                @Override
+                public void onCommitted(Receipt receipt) {
+                    onCommitted.run();
+                }
+
+                @Override
+                public void onRefused(Reason reason) {
+                    waiting.add(participant);
+                }
+
+                @Override
+                public void onReplaced() {}
+            });
+        }
+        return Math.min(mesh.onTick(), roster.onTick());
+    }
+}

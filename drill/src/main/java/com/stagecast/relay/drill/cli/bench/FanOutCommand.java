@@ -1,0 +1,125 @@
+package com.stagecast.relay.drill.cli.bench;
+
+import com.stagecast.relay.drill.bench.Bench;
+import com.stagecast.relay.drill.bench.Trial;
+import com.stagecast.relay.drill.isolation.Cpus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "fanout",
+        description = "One real voice server behind real brokers and bridges: 80-byte frames, 50 a second, each checked"
+                + " at every listener. Held means that 99.9%% arrived, with p99 under 100 ms.",
+        sortOptions = false)
+final class FanOutCommand implements Callable<Integer> {
+    private static final int MAX_SOCKETS = 18_000;
+
+    @Option(names = "--listeners", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    private int listeners = 1000;
+
+    @Option(names = "--client", paramLabel = "sdk|whep|websocket", description = "Default: sdk.")
+    private Trial.Client client = Trial.Client.SDK;
+
+    @Option(names = "--wave", paramLabel = "N", description = "More listeners, who join during the measurement.")
+    private int wave;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
+    private int seconds = 20;
+
+    @Option(names = "--warm-up", paramLabel = "S", description = "Seconds before that (default: ${DEFAULT-VALUE}).")
+    private int warmUpS = 10;
+
+    @Option(
+            names = "--server-cpus",
+            paramLabel = "LIST",
+            description = "The voice server's cores (default: the first).")
+    private String serverCpus = "";
+
+    @Option(names = "--load-cpus", paramLabel = "LIST", description = "The cores of all else (default: the others).")
+    private String loadCpus = "";
+
+    @Mixin
+    private SendingOptions sending = new SendingOptions();
+
+    @Option(
+            names = "--veth",
+            description = "Put the server in a network namespace behind a veth pair, not on loopback.")
+    private boolean veth;
+
+    @Option(
+            names = "--standbys",
+            description = "Add a second server with as many listeners, so that all have standbys.")
+    private boolean standbys;
+
+    @Option(names = "--send-only", description = "Also measure with the far end dropping everything. Implies --veth.")
+    private boolean sendOnly;
+
+    @Option(names = "--memory", description = "Measure the server's live heap for each listener instead. Needs a JDK.")
+    private boolean memory;
+
+    @Option(
+            names = "--peer",
+            paramLabel = "mumble|PROGRAM",
+            description = "Measure Mumble 1.3, or a build of tools/fanout/loop.c, in the voice server's place.")
+    private String peer = "";
+
+    @Option(names = "--shared-sockets", description = "Give each listener only an address, not a socket, of its own.")
+    private boolean sharedSockets;
+
+    @Option(
+            names = "--rooms",
+            paramLabel = "N",
+            description = "Deal the listeners round this many rooms, all speaking.")
+    private int rooms = 1;
+
+    @Option(names = "-J", paramLabel = "OPTION", description = "An option for the voice server's JVM.")
+    private List<String> serverOptions = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+        require(rooms >= 1 && listeners >= rooms, "--listeners and --rooms must be at least 1, with a listener a room");
+        require(
+                seconds >= 1 && warmUpS >= 0 && wave >= 0,
+                "--seconds must be at least 1, and --warm-up and --wave at least 0");
+        require(
+                sharedSockets || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
+                "over " + MAX_SOCKETS + " listeners in all need --shared-sockets");
+        require(
+                peer.isEmpty() || !(standbys || sharedSockets || memory || sending.isXdp() || rooms > 1 || wave > 0),
+                "a peer has one room of listeners with a socket each, over UDP");
+        Cpus allowed = Cpus.allowed();
+        Cpus server = serverCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(serverCpus);
+        Cpus load = loadCpus.isEmpty() ? allowed.without(server) : Cpus.parse(loadCpus);
+        require(server.count() > 0 && load.count() > 0, "the server and the load each need a core");
+        return Bench.run(new Trial(
+                client,
+                listeners,
+                wave,
+                rooms,
+                warmUpS,
+                seconds,
+                server,
+                load,
+                sending.framesPerDatagram(),
+                sending.isXdp(),
+                veth || sendOnly || sending.isXdp(),
+                standbys,
+                !sharedSockets,
+                sendOnly,
+                memory,
+                peer,
+                serverOptions,
+                List.of()));
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

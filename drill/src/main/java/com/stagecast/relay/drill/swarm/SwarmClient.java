@@ -1,0 +1,103 @@
+package com.stagecast.relay.drill.swarm;
+
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** The world of one simulated client. Its randomness is fast and unfit for real secrets; its counters are shared. */
+public final class SwarmClient implements Env {
+    /** The millisecond for which the timer wheel holds this client. */
+    long dueMs = Long.MAX_VALUE;
+
+    private final Swarm swarm;
+    private Swarm.Place place;
+    private @Nullable Machine machine;
+    private boolean closed;
+
+    SwarmClient(Swarm swarm) {
+        this.swarm = swarm;
+        place = swarm.place(this);
+    }
+
+    public void start(Machine client) {
+        machine = client;
+        wake();
+    }
+
+    /** Has the machine ticked soon. Call it after calling the machine directly. */
+    public void wake() {
+        swarm.timers().schedule(this, 0);
+    }
+
+    public Address address() {
+        return place.address();
+    }
+
+    /** Moves to a fresh address without telling the machine, as a NAT does. What comes to the old one is lost. */
+    public void changeAddress() {
+        if (!closed) {
+            Swarm.Place old = place;
+            place = swarm.place(this);
+            swarm.vacate(old);
+        }
+    }
+
+    /** Ends the client without a word to anybody. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            machine = null;
+            swarm.vacate(place);
+        }
+    }
+
+    Socket socket() {
+        return place.socket();
+    }
+
+    @Nullable
+    Machine machine() {
+        return machine;
+    }
+
+    @Override
+    public long nowNs() {
+        return swarm.nowNs();
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public Random random() {
+        return swarm.random();
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+        if (!closed) {
+            swarm.send(place, to, datagram, length);
+        }
+    }
+
+    @Override
+    public void post(Runnable task) {
+        swarm.post(() -> {
+            if (!closed) {
+                wake();
+                task.run();
+            }
+        });
+    }
+
+    @Override
+    public Counters counters() {
+        return swarm.counters();
+    }
+}

@@ -1,0 +1,81 @@
+package com.stagecast.relay.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Holds the discipline that lets the shipped classes run in the simulation. Maven's modules hold the layering. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("com.stagecast.relay");
+
+    private static final String[] MACHINES = {
+        "..relay.protocol..",
+        "..relay.core..",
+        "..relay.media..",
+        "..relay.control..",
+        "..sdk.listen..",
+        "..sdk.speak..",
+        "..sdk.locate.."
+    };
+
+    @Test
+    void machinesOwnNoThreadSocketFileOrRandomness() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(MACHINES)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "java\\.(lang\\.Thread|security\\.SecureRandom|time\\.Clock"
+                                + "|util\\.concurrent\\.(Executor|ThreadLocalRandom|locks).*|nio\\.(channels|file)\\..*|net\\..*Socket)")
+                .orShould()
+                .callConstructor(Random.class) // the one without a seed
+                .check(PRODUCT);
+    }
+
+    @Test
+    void machinesReadNoRealClock() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(MACHINES)
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theFramePathNeitherLocksNorLogs() {
+        String[] path = {"..protocol.wire", "..protocol.listen", "..core.mesh", "..relay.media..", "..host.send"};
+        noClasses()
+                .that()
+                .resideInAnyPackage(path)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("org\\.slf4j\\..*|java\\.io\\.PrintStream|java\\.util\\.(logging\\..*"
+                        + "|concurrent\\.(Concurrent.*|.*Blocking.*|Semaphore|locks\\..*Lock))")
+                .check(PRODUCT);
+        noMethods()
+                .that()
+                .areDeclaredInClassesThat()
+                .resideInAnyPackage(path)
+                .should()
+                .haveModifier(JavaModifier.SYNCHRONIZED)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theAudioRolesDoNotDependOnEachOtherInCircles() {
+        slices().matching("..relay.media.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+}

@@ -1,0 +1,101 @@
+package com.stagecast.relay.system.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two servers whose workers are so slow that a few hundred joins a second are ten times their capacity. */
+class JoinFloodTest {
+    private static final long WORK_NS = 8 * Timing.MS;
+
+    /** A join is four pieces of work: its key exchange, its token, its receipt, and the ticket at its standby. */
+    private static final int JOINS_PER_SECOND = (int) (2 * Timing.SECOND / (4 * WORK_NS));
+
+    private static final int FLOOD_PER_SECOND = 10 * JOINS_PER_SECOND;
+
+    private final Show show = new Show(Scale.of(1, 2, 5000), 1);
+    private final List<Phone> seated = show.seat(10, 20);
+    private final List<Phone> visitors = new ArrayList<>();
+    private int joined;
+
+    JoinFloodTest() {
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setWorkNs(WORK_NS));
+    }
+
+    @Test
+    void aSlowServerSpendsItsTimeOnlyOnThoseWhoAreStillWaiting() {
+        offer(FLOOD_PER_SECOND, 2);
+        joined = 0;
+        offer(FLOOD_PER_SECOND, 3);
+
+        assertThat(joined).isGreaterThan(3 * JOINS_PER_SECOND * 9 / 10);
+        assertThat(visitors).noneMatch(visitor -> visitor.causes.contains(Cause.UNREACHABLE));
+        assertThat(seated).allMatch(phone -> phone.gapMs() <= 21);
+    }
+
+    @Test
+    void inAFloodTheDoorsTurnTheExcessAwayAndAfterItNobody() {
+        offer(FLOOD_PER_SECOND, 1);
+        useUpTheTurns();
+        offer(FLOOD_PER_SECOND, 3);
+        joined = 0;
+        int first = visitors.size();
+        offer(FLOOD_PER_SECOND, 2);
+        List<Phone> late = List.copyOf(visitors.subList(first, visitors.size()));
+
+        assertThat(joined).isGreaterThan(2 * JOINS_PER_SECOND * 9 / 10);
+        assertThat(late)
+                .filteredOn(visitor -> visitor.sent == 1 && visitor.causes.contains(Cause.OVERLOADED))
+                .hasSizeGreaterThan(late.size() * 8 / 10);
+        assertThat(seated).allMatch(phone -> phone.gapMs() <= 21);
+
+        visitors.forEach(visitor -> visitor.process.kill());
+        show.run(2500);
+        visitors.clear();
+        offer(JOINS_PER_SECOND / 2, 1);
+        show.run(500);
+        assertThat(visitors).allMatch(visitor -> visitor.played > 0 && !visitor.causes.contains(Cause.OVERLOADED));
+    }
+
+    /** For the next second, bare probes stand in for the tens of thousands whom it takes to make a flood. */
+    private void useUpTheTurns() {
+        byte[] probe = new Writer()
+                .u8(Datagram.PROBE)
+                .u64(1)
+                .u8(Datagram.VERSION)
+                .choice(Caller.TOKEN)
+                .padTo(400)
+                .toBytes();
+        Address from = show.cluster.freshAddress();
+        for (SimNode server : show.nodes(Role.VOICE, 0)) {
+            for (long afterNs = 0; afterNs < Timing.SECOND; afterNs += 10_000) {
+                show.world.after(
+                        afterNs, () -> show.world.send(from, server.process().address(), probe));
+            }
+        }
+    }
+
+    private void offer(int perSecond, int seconds) {
+        for (int n = 0; n < perSecond * seconds; n++) {
+            Phone visitor = new Phone(show, show.token("visitor" + show.byAddress.size()), ListenerOptions.DEFAULT, 20);
+            visitor.onPlay = _ -> {
+                joined += visitor.played == 1 ? 1 : 0;
+                visitor.leave();
+            };
+            visitors.add(visitor);
+            show.world.runFor(Timing.SECOND / perSecond);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package com.stagecast.relay.system.web;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Claims.Access;
+import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.Listener;
+import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.node.Hooks;
+import com.stagecast.relay.server.node.RunningNode;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The edges of a real cell, of two voice servers with three seats each, over real sockets. */
+class EdgesTest {
+    private static final int SEATS = 3;
+    private static final String OFFER = WhepPlayer.offer(new DtlsIdentity(), 1);
+    private static final String UPGRADE = """
+            GET /v1/listen HTTP/1.1\r
+            Host: 127.0.0.1\r
+            Connection: Upgrade\r
+            Upgrade: websocket\r
+            Sec-WebSocket-Version: 13\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            \r
+            """;
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+    private static final List<RunningNode> NODES = new ArrayList<>();
+
+    private static ClusterDir dir;
+    private static NodeConfig voice;
+    private static RunningNode voiceNode;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        ClusterFile file = ClusterFile.of(Layout.compact(1, 2, SEATS, FreePorts.forNodes(5)));
+        dir = ClusterDir.create(folder, file);
+        voice = file.nodes(Role.VOICE).getFirst();
+        for (String name : file.names()) {
+            NODES.add(RunningNode.start(dir, name, new Hooks() {}));
+        }
+        voiceNode = NODES.get(file.names().indexOf(voice.name()));
+        await(() -> NODES.stream().allMatch(node -> node.whyNotReady().isEmpty()));
+        String admin = token("test", "", Access.ADMIN);
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
+            assertThat(api.call(new Write.CreateRoom("final"))).isInstanceOf(Answer.Ok.class);
+            assertThat(api.call(new Write.GrantFloor("final", "ana"))).isInstanceOf(Answer.Ok.class);
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        NODES.forEach(RunningNode::close);
+    }
+
+    @Test
+    void refusesWithTheStatusAndTheCause() throws Exception {
+        String fan = token("fan", "final", Access.LISTENER);
+        String sending = OFFER.replace("recvonly", "sendonly");
+        Map<HttpResponse<String>, String> expected = Map.of(
+                post(edge("/v1/whep"), "forged", OFFER), "401 bad_token",
+                post(edge("/v1/whip"), "forged", sending), "401 bad_token",
+                post(edge("/v1/whip"), fan, sending), "403 wrong_role",
+                post(edge("/v1/whep"), token("fan", "nowhere", Access.LISTENER), OFFER), "404 no_such_room",
+                post(edge("/v1/whep"), fan, sending), "422 the offer must receive",
+                post(edge("/v1/whep"), fan, "hello"), "400 a session description starts");
+
+        expected.forEach((response, start) -> {
+            assertThat(response.statusCode() + " " + response.body()).startsWith(start);
+            assertThat(response.headers().firstValue("Access-Control-Allow-Origin"))
+                    .hasValue("*");
+        });
+    }
+
+    @Test
+    void aFullServerSendsPlayersOnAndAFullCellSaysWhenToRetry() throws Exception {
+        List<String> sessions = new ArrayList<>();
+        List<Integer> statuses = new ArrayList<>();
+        HttpResponse<String> response = null;
+        for (int i = 0; i < 100 && (sessions.size() < 2 * SEATS || response.statusCode() != 503); i++) {
+            response = post(edge("/v1/whep"), token("fan " + i, "final", Access.LISTENER), OFFER);
+            statuses.add(response.statusCode());
+            if (response.statusCode() == 307) {
+                response = post(location(response), null, OFFER);
+            }
+            if (response.statusCode() == 201) {
+                sessions.add(location(response));
+            } else {
+                TimeUnit.MILLISECONDS.sleep(100);
+            }
+        }
+        for (String session : sessions) {
+            HTTP.send(
+                    HttpRequest.newBuilder(URI.create(session)).DELETE().build(), HttpResponse.BodyHandlers.ofString());
+        }
+
+        assertThat(statuses).contains(307);
+        assertThat(sessions).hasSize(2 * SEATS);
+        assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+    }
+
+    @Test
+    void theSdkSpeaksAndListensWhenItsOnlyDoorTakesNoUdp() throws Exception {
+        try (ServerSocket door = TcpOnly.doorTo(voice.bindOf(NodeConfig.Service.EDGE))) {
+            String url = dir.relayUrl().replaceFirst("//[^/]+", "//127.0.0.1:" + door.getLocalPort());
+            List<Frame> heard = new CopyOnWriteArrayList<>();
+            try (Speaker speaker = speak(url);
+                    Listener _ = listen(url, heard)) {
+                await(() -> {
+                    speaker.send(new byte[] {42}, 20_000);
+                    return heard.size() >= 50;
+                });
+            }
+            assertThat(heard).extracting(Frame::sequence).isSorted().doesNotHaveDuplicates();
+            assertThat(heard).allMatch(frame -> frame.payload()[0] == 42);
+        }
+    }
+
+    @Test
+    void aStalledWebSocketLosesItsOwnFramesAndHoldsNobodyUp() throws Exception {
+        List<Frame> heard = new CopyOnWriteArrayList<>();
+        try (Socket stalled = new Socket();
+                Speaker speaker = speak(dir.relayUrl());
+                Listener _ = listen(dir.relayUrl(), heard)) {
+            stalled.setReceiveBufferSize(2048);
+            stalled.connect(voice.bindOf(NodeConfig.Service.EDGE));
+            write(stalled, UPGRADE);
+            assertThat(new String(stalled.getInputStream().readNBytes(12), ISO_8859_1))
+                    .endsWith("101");
+            String token = token("slow", "final", Access.LISTENER);
+            write(
+                    stalled,
+                    "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0"
+                            + token);
+
+            Callable<Long> dropped = () -> {
+                speaker.send(new byte[1000], 20_000);
+                write(stalled, "\u0081\u0081\0\0\0\0" + "0");
+                return voiceNode
+                        .counters()
+                        .get("edge")
+                        .dropped("socket_stalled")
+                        .value();
+            };
+            await(() -> dropped.call() > 0);
+            int before = heard.size();
+            await(() -> dropped.call() > 50 && heard.size() > before + 50);
+            assertThat(voiceNode
+                            .counters()
+                            .get("edge")
+                            .get("socket_deliveries_total")
+                            .value())
+                    .as("frames that wait for it")
+                    .isLessThan(60);
+        }
+    }
+
+    private static Speaker speak(String url) throws IOException {
+        return Speaker.connect(url, token("ana", "final", Access.SPEAKER), new SpeakerEvents() {});
+    }
+
+    private static Listener listen(String url, List<Frame> heard) throws IOException {
+        return Listener.join(url, token("fan", "final", Access.LISTENER), new ListenerEvents() {
+            @Override
+            public void onFrame(Frame frame) {
+                heard.add(frame);
+            }
+        });
+    }
+
+    private static void write(Socket socket, String bytes) throws IOException {
+        socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+    }
+
+    private static String edge(String path) {
+        return voice.url(NodeConfig.Service.EDGE) + path;
+    }
+
+    private static String location(HttpResponse<?> response) {
+        return response.headers().firstValue("Location").orElseThrow();
+    }
+
+    private static HttpResponse<String> post(String url, String token, String offer) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).header("Content-Type", "application/sdp");
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        return HTTP.send(
+                request.POST(HttpRequest.BodyPublishers.ofString(offer)).build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static String token(String participant, String room, Access access) throws IOException {
+        long nowMs = System.currentTimeMillis();
+        return dir.minter().mint(new Claims(participant, room, access, nowMs, nowMs + 3_600_000));
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        for (int tries = 0; !condition.call(); tries++) {
+            assertThat(tries).as("turns of waiting").isLessThan(3000);
+            TimeUnit.MILLISECONDS.sleep(20);
+        }
+    }
+}

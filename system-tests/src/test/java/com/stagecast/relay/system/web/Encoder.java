@@ -1,0 +1,116 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.dtls.DtlsSession;
+import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.ice.IceCredentials;
+import com.stagecast.relay.edge.ice.Stun;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.edge.rtp.Srtp;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.edge.sdp.SdpException;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+
+/** A WHIP client that does the least it can: one check, and the handshake. It answers none of the server's checks. */
+final class Encoder implements Machine, Client, DtlsSession.Events {
+    private static final DtlsIdentity IDENTITY = new DtlsIdentity();
+
+    final SimProcess process;
+    Reason ended;
+    boolean deaf;
+    long sentBytes;
+    long receivedBytes;
+
+    private final Address server;
+    private final IceCredentials ice;
+    private final DtlsSession dtls;
+    private String answer;
+    private SrtpKeys keys;
+
+    Encoder(Show show, String participant) throws SdpException {
+        // The longest user fragment, which the server's checks must repeat.
+        String offer = WhepPlayer.offer(IDENTITY, 1)
+                .replace("recvonly", "sendonly")
+                .replaceAll("(?<=ice-ufrag:).*", "u".repeat(256));
+        String token = show.cluster.token(participant, Show.ROOM, Claims.Access.SPEAKER);
+        show.edges.on(show.owner).publish(token, new Description(offer), this);
+        assertThat(show.cluster.world().runUntil(() -> answer != null, Timing.SECOND))
+                .isTrue();
+        Description answered = new Description(answer);
+        ice = new IceCredentials(1, "unused", answered.iceFragment(), answered.icePassword());
+        server = Show.portOf(show.owner);
+        process = show.cluster.client();
+        dtls = new DtlsSession(show.edges.client(process)::post, this);
+        process.run(this);
+    }
+
+    void check() {
+        send(Stun.request(new byte[12], ice, true).toBytes());
+    }
+
+    void shakeHands() throws SdpException {
+        dtls.start(IDENTITY, new Description(answer).fingerprint(), true);
+    }
+
+    boolean isSecured() {
+        return keys != null;
+    }
+
+    byte[] packet(int sequence) {
+        Writer packet = new Writer();
+        new RtpHeader(false, false, 111, sequence, 960 * sequence, 7).write(packet);
+        new Srtp(keys.sending()).seal(packet, new byte[] {(byte) 0xf8, 0, 0, 0, 0, 0, 0, (byte) sequence}, sequence);
+        return packet.toBytes();
+    }
+
+    @Override
+    public void send(byte[] datagram) {
+        sentBytes += datagram.length;
+        process.send(server, datagram, datagram.length);
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        receivedBytes += datagram.remaining();
+        if (!deaf && datagram.array()[0] >= 20) {
+            dtls.onDatagram(datagram.raw(datagram.remaining()));
+        }
+    }
+
+    @Override
+    public long onTick() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void onKeys(SrtpKeys negotiated) {
+        keys = negotiated;
+    }
+
+    @Override
+    public void onClosed() {
+        keys = null;
+    }
+
+    @Override
+    public void onOpened(Session session, String text) {
+        answer = text;
+    }
+
+    @Override
+    public void onEnded(Reason reason, int retryMs) {
+        ended = reason;
+    }
+}

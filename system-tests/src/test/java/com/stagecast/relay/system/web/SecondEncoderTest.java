@@ -1,0 +1,56 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.edge.ingest.RtpPort;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Times, from the ingest to a player, what the browser tests do with ffmpeg. WHIP adds only SRTP to this path. */
+class SecondEncoderTest {
+    /** The first byte of an Opus packet of 20 ms. */
+    private static final long OPUS = 0x08L << 56;
+
+    @Test
+    void aPlayerWaitsUnderHalfASecondWhenTheFirstEncoderDies() throws Exception {
+        Show show = new Show(1);
+        List<SimNode> nodes = show.cluster.nodes(Role.VOICE);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        SimProcess first = encoder(show, nodes.get(1).node(), 1);
+        show.run(2000);
+        encoder(show, nodes.get(2).node(), 2);
+        show.packets.clear();
+        show.run(2000);
+        assertThat(show.counter(nodes.get(2).node(), "ingest_frames_total")).isZero();
+
+        first.kill();
+        show.run(2000);
+
+        assertThat(show.gapMs()).isLessThan(500);
+    }
+
+    private static SimProcess encoder(Show show, Node node, int ssrc) {
+        show.edges.on(node).registerRtp(ssrc, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
+        SimProcess encoder = show.cluster.client();
+        send(show, encoder, node.address().withPort(node.address().port() + RtpPort.OFFSET), ssrc, 0);
+        return encoder;
+    }
+
+    private static void send(Show show, SimProcess encoder, Address to, int ssrc, int sequence) {
+        Writer packet = new Writer();
+        new RtpHeader(false, false, 111, sequence, 960 * sequence, ssrc).write(packet);
+        packet.u64(OPUS | show.cluster.world().nowNs());
+        encoder.post(() -> encoder.send(to, packet.array(), packet.length()));
+        show.cluster.world().after(20 * Timing.MS, () -> send(show, encoder, to, ssrc, sequence + 1));
+    }
+}

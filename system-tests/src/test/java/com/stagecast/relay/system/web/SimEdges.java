@@ -1,0 +1,157 @@
+package com.stagecast.relay.system.web;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.edge.Edge;
+import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.ingest.Ports;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sim.SimProcess;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Gives every voice server of a simulated cluster its edges. Only DTLS handshakes run on real threads. */
+final class SimEdges {
+    private final SimCluster cluster;
+    private final Thread simulation = Thread.currentThread();
+    private final BlockingQueue<Runnable> fromHandshakes = new LinkedBlockingQueue<>();
+    private final Map<String, Edge> edges = new HashMap<>();
+    private final Map<String, List<SimProcess>> sockets = new HashMap<>();
+    private int lastPort = 30_000;
+
+    SimEdges(SimCluster cluster) throws IOException {
+        this.cluster = cluster;
+        for (SimNode node : cluster.nodes(Role.VOICE)) {
+            sockets.put(node.node().name(), new ArrayList<>());
+            EdgeConfig config = new EdgeConfig(node.node().address(), Map.of(), _ -> true);
+            edges.put(
+                    node.node().name(),
+                    new Edge(
+                            node.context(),
+                            node.machine(VoiceServer.class),
+                            config,
+                            new DtlsIdentity(),
+                            port -> open(node, port)));
+        }
+    }
+
+    Edge on(Node node) {
+        return edges.get(node.name());
+    }
+
+    /** A client's process, to which a handshake's thread may post. */
+    Env client(SimProcess process) {
+        return new SharedThread(process, process);
+    }
+
+    void kill(Node node) {
+        cluster.fleet().kill(node);
+        sockets.get(node.name()).forEach(SimProcess::kill);
+    }
+
+    void pause(Node node, long durationNs) {
+        cluster.fleet().pause(node);
+        sockets.get(node.name()).forEach(SimProcess::pause);
+        cluster.world().after(durationNs, () -> {
+            cluster.fleet().resume(node);
+            sockets.get(node.name()).forEach(SimProcess::resume);
+        });
+    }
+
+    /** Lets virtual time pass slowly enough for handshakes, however busy this machine is. */
+    void shakeHandsUntil(BooleanSupplier done) throws InterruptedException {
+        cluster.world().runFor(10 * Timing.MS);
+        for (int step = 0; step < 3000 && !done.getAsBoolean(); step++) {
+            Runnable task = fromHandshakes.poll(20, TimeUnit.MILLISECONDS);
+            if (task != null) {
+                task.run();
+            }
+            cluster.world().runFor(Timing.MS);
+        }
+    }
+
+    private Ports.Opened open(SimNode node, int port) {
+        SimProcess socket = cluster.world().spawn(node.node().address().withPort(port == 0 ? ++lastPort : port));
+        sockets.get(node.node().name()).add(socket);
+        return new Ports.Opened(
+                new SharedThread(node.process(), socket), machine -> socket.run(ticked(machine, socket)), socket::kill);
+    }
+
+    /** A real loop ticks all of its machines in every turn, whichever of them had work. */
+    private static Machine ticked(Machine machine, SimProcess socket) {
+        return new Machine() {
+            @Override
+            public void onDatagram(Address from, Reader datagram) {
+                machine.onDatagram(from, datagram);
+            }
+
+            @Override
+            public long onTick() {
+                machine.onTick();
+                return socket.nowNs() + 2 * Timing.MS;
+            }
+        };
+    }
+
+    /** A socket that lives on the clock of another process. */
+    private final class SharedThread implements Env {
+        private final SimProcess owner;
+        private final SimProcess socket;
+
+        SharedThread(SimProcess owner, SimProcess socket) {
+            this.owner = owner;
+            this.socket = socket;
+        }
+
+        @Override
+        public long nowNs() {
+            return owner.nowNs();
+        }
+
+        @Override
+        public long wallMs() {
+            return owner.wallMs();
+        }
+
+        @Override
+        public Random random() {
+            return owner.random();
+        }
+
+        @Override
+        public void send(Address to, byte[] datagram, int length) {
+            socket.send(to, datagram, length);
+        }
+
+        @Override
+        public void post(Runnable task) {
+            if (Thread.currentThread().equals(simulation)) {
+                socket.post(task);
+            } else {
+                fromHandshakes.add(() -> socket.post(task));
+            }
+        }
+
+        @Override
+        public Counters counters() {
+            return owner.counters();
+        }
+    }
+}

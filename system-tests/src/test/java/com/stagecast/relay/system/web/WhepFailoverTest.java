@@ -1,0 +1,209 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.system.web.Show.Packet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WhepFailoverTest {
+    @Test
+    void keepsOneSequenceAndOneClockThroughHandOffsAndBlocksOfIndexes() throws Exception {
+        Show show = new Show(1);
+        for (int turn = 0; turn < 9; turn++) {
+            show.cluster.ok(new Write.GrantFloor(Show.ROOM, turn % 2 == 0 ? "ben" : "ana"));
+            show.run(20_000);
+        }
+
+        Packet first = show.packets.getFirst();
+        Packet last = show.packets.getLast();
+        assertThat(last.index() - first.index()).isGreaterThan(8192).isEqualTo(show.packets.size() - 1);
+        long clockMs = ((long) last.timestamp() - first.timestamp()) / 48;
+        assertThat(clockMs - (last.captureNs() - first.captureNs()) / Timing.MS).isBetween(-60L, 60L);
+        show.assertSafe();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void theStandbyLosesNoFrameAndTakesTheSeatWhenTheOwnerIsKilled(long seed) throws Exception {
+        Show show = new Show(seed);
+        show.run(30_000 + 7 * seed);
+        show.edges.kill(show.owner);
+        show.run(15_000);
+
+        List<Packet> played = show.played();
+        assertThat(played.getLast().timestamp() - played.getFirst().timestamp()).isEqualTo(960 * (played.size() - 1));
+        assertThat(show.gapMs()).isLessThan(100);
+        assertThat(show.counter(show.standby, "listeners")).isEqualTo(1);
+        show.assertSafe();
+    }
+
+    @Test
+    void aFalseAlarmIsUndoneAndLeavesThePlayerProtected() throws Exception {
+        Show show = new Show(4);
+        show.edges.pause(show.owner, 600 * Timing.MS);
+        show.run(5000);
+        assertThat(show.packets.getLast().from()).isEqualTo(Show.portOf(show.owner));
+        assertThat(show.packets).extracting(Packet::from).contains(Show.portOf(show.standby));
+
+        show.edges.kill(show.owner);
+        show.run(5000);
+        assertThat(show.gapMs()).isLessThan(100);
+        show.assertSafe();
+    }
+
+    @Test
+    void anOwnerThatWakesLateLetsGoWithoutHangingUpOnThePlayer() throws Exception {
+        Show show = new Show(5);
+        show.edges.pause(show.owner, 5 * Timing.SECOND);
+        show.run(20_000);
+
+        assertThat(show.ended).isTrue();
+        assertThat(show.gapMs()).isLessThan(100);
+        assertThat(show.counter(show.owner, "listeners")).isZero();
+        show.assertSafe();
+    }
+
+    @Test
+    void theDeathOfTheStandbyIsNotHeard() throws Exception {
+        Show show = new Show(6);
+        show.edges.kill(show.standby);
+        show.run(5000);
+
+        assertThat(show.gapMs()).isLessThan(25);
+        assertThat(show.session.status().hasStandby()).isFalse();
+        assertThat(show.session.status().mustMove()).isTrue();
+    }
+
+    @Test
+    void aPlayerThatWasGivenADeadStandbyIsAskedToConnectAgain() throws Exception {
+        Show show = new Show(6);
+        show.edges.kill(show.standby);
+        show.call("latecomer", 7);
+        show.run(1000);
+        assertThat(show.session.status().mustMove()).isTrue();
+
+        show.call("latecomer", 8);
+        show.run(1000);
+        assertThat(show.session.status().mustMove()).isFalse();
+    }
+
+    @Test
+    void aFloodOfBadTokensTakesNoTurnFromAListener() throws Exception {
+        Show show = new Show(6);
+        Description offer = new Description(WhepPlayer.offer(new DtlsIdentity(), 1));
+        for (int i = 0; i < 3000; i++) {
+            for (int each = 0; each < 8; each++) {
+                show.edges.on(show.owner).play("forged", offer, show);
+            }
+            show.run(1);
+        }
+
+        show.call("latecomer", 7);
+        assertThat(show.counter(show.owner, "whep_players")).isEqualTo(2);
+    }
+
+    @Test
+    void aDrainHandsAStockPlayerToItsStandby() throws Exception {
+        Show show = new Show(7);
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 1000));
+        show.run(15_000);
+
+        assertThat(show.counter(show.owner, "whep_players")).isZero();
+        assertThat(show.gapMs()).isLessThan(100);
+        show.assertSafe();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {11, 12, 13, 14, 15, 16})
+    void noIndexIsUsedTwiceWhileTheServersLoseEachOtherAcrossHandOffs(long seed) throws Exception {
+        Show show = new Show(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int turn = 0; turn < 20; turn++) {
+            boolean ownerSuffers = random.nextBoolean();
+            Node victim = ownerSuffers ? show.owner : show.standby;
+            Set<String> cut = Set.of((ownerSuffers ? show.standby : show.owner).name());
+            show.cluster.fleet().impose(victim, new Conditions(0.1, 0.1, 0, false, false, false, cut, 0, 0));
+            show.cluster.ok(new Write.GrantFloor(Show.ROOM, turn % 2 == 0 ? "ben" : "ana"));
+            show.run(random.nextLong(turn == 19 ? 10_000 : 800));
+            show.cluster.fleet().impose(victim, Conditions.NONE);
+            show.run(random.nextLong(100, 2000));
+        }
+
+        assertThat(show.counter(show.standby, "whep_takeovers_total")).isGreaterThan(3);
+        assertThat(show.cluster.world().nowNs() - show.played().getLast().arrivalNs())
+                .isLessThan(100 * Timing.MS);
+        show.assertSafe();
+    }
+
+    @Test
+    void audioToAPlayerThatVanishedStopsWithinTenSeconds() throws Exception {
+        Show show = new Show(8);
+        show.phone.kill();
+        show.run(10_000);
+
+        assertThat(show.counter(show.owner, "listeners")).isZero();
+        assertThat(show.counter(show.owner, "whep_players")).isZero();
+        assertThat(show.counter(show.standby, "whep_standing_by")).isZero();
+    }
+
+    @Test
+    void aRemovedPlayerHearsNoMoreFromEitherServer() throws Exception {
+        Show show = new Show(9);
+        show.cluster.ok(new Write.RemoveParticipant(Show.ROOM, "fan"));
+        show.run(1000);
+        long sent = show.counter(show.owner, "whep_deliveries_total");
+        show.run(5000);
+
+        assertThat(show.ended).isTrue();
+        assertThat(show.counter(show.owner, "whep_deliveries_total")).isEqualTo(sent);
+        assertThat(show.counter(show.standby, "whep_deliveries_total")).isZero();
+    }
+
+    @Test
+    void followsAPlayerToANewAddressButNotToOneThatOnlyClaimsToBeIt() throws Exception {
+        Show show = new Show(10);
+        SimProcess bystander = show.cluster.client();
+        List<Integer> firstBytes = new ArrayList<>();
+        bystander.run(new Machine() {
+            @Override
+            public void onDatagram(Address from, Reader datagram) {
+                firstBytes.add(datagram.u8());
+            }
+
+            @Override
+            public long onTick() {
+                return Long.MAX_VALUE;
+            }
+        });
+        Writer check = show.player.check();
+        bystander.send(Show.portOf(show.owner), check.array(), check.length());
+        show.run(5000);
+        assertThat(firstBytes)
+                .as("only a few STUN messages")
+                .hasSizeBetween(1, 5)
+                .allMatch(first -> first < 4);
+        assertThat(show.gapMs()).isLessThan(25);
+
+        show.phone.moveTo(show.cluster.freshAddress());
+        show.run(10_000);
+        assertThat(show.gapMs()).as("until the player's next check").isLessThan(2600);
+    }
+}
