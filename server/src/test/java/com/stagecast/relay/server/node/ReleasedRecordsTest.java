@@ -1,0 +1,200 @@
+package com.stagecast.relay.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.state.Result;
+import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.RaftMember;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.local.FreePorts;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A running cluster of the first release wrote the fixture, and was then killed. Each group has a snapshot with more log
+ * after it. The expected values are what that cluster's API answered. The fixture must never be written again.
+ */
+@Timeout(120)
+class ReleasedRecordsTest {
+    private static final Path FIXTURE = Path.of("src/test/resources/records-1");
+    private static final long FINAL = 2;
+    private static final long FINALE = 3;
+    private static final long WARM_UP = 4;
+    private static final long LATE = 10;
+
+    @TempDir
+    Path folder;
+
+    enum Source {
+        SNAPSHOT_AND_LOG,
+        LOG_ALONE,
+        BACKUP
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRegistryOpensWhole(Source source) throws Exception {
+        RegistryState state = open(
+                source,
+                Role.REGISTRY,
+                "core-1",
+                "",
+                (mesh, deaf) -> new RegistryState(mesh.catalog(), mesh.feed(), deaf));
+        Catalog catalog = state.catalog();
+
+        assertThat(catalog.version()).isEqualTo(17);
+        assertThat(catalog.rooms().values())
+                .extracting(Room::id, Room::name, Room::cells, Room::fastHandoff)
+                .containsExactly(
+                        tuple(FINAL, "final", List.of(), false),
+                        tuple(FINALE, "finale é", List.of("cell-1"), true),
+                        tuple(LATE, "late", List.of("cell-1", "cell-2"), false));
+        assertThat(catalog.rooms().values())
+                .extracting(Room::floor)
+                .extracting(Floor::grant, Floor::speaker, Floor::pending)
+                .containsExactly(tuple(12L, "bob", false), tuple(0L, "", false), tuple(15L, "", false));
+        assertThat(catalog.hasEnded(WARM_UP)).isTrue();
+        assertThat(catalog.removedParticipantCount()).isEqualTo(2);
+        assertThat(catalog.removedParticipant(FINAL, "troll").atMs()).isEqualTo(1799292091129L);
+        assertThat(catalog.removedParticipant(LATE, "spammer").atMs()).isEqualTo(1799292146986L);
+        assertThat(catalog.cells())
+                .extracting(Cell::name, Cell::weight)
+                .containsExactly(tuple("cell-1", 100), tuple("cell-2", 40));
+        assertThat(catalog.voters(Lane.B)).containsExactly("cell-1-2", "cell-2-2");
+        assertThat(catalog.slots()).extracting(Slot::broker).containsExactly("core-1", "core-2");
+        assertThat(catalog.nodes()).hasSize(7);
+        assertThat(catalog.node("cell-2-1").address()).hasToString("127.0.0.1:11040");
+        assertThat(state.fences().all()).isEmpty();
+        assertThat(state.events().after("", 0, 100).events())
+                .extracting(Event::id)
+                .containsExactly(2L, 3L, 4L, 5L, 6L, 7L, 8L, 10L, 11L, 12L, 14L, 15L, 17L);
+        assertThat(state.webhooks().all())
+                .extracting("name", "url", "delivered")
+                .containsExactly(
+                        tuple("audit", "http://127.0.0.1:11900/audit", 17L),
+                        tuple("scores", "http://127.0.0.1:11900/scores", 17L));
+        for (int write = 1; write <= 17; write++) {
+            assertThat(state.hasAnswered(UUID.nameUUIDFromBytes(("key-" + write).getBytes(UTF_8))))
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDirectoryOpensWhole(Source source) throws Exception {
+        Directory directory = open(source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, deaf) -> new Directory(deaf));
+
+        assertThat(List.of(
+                        directory.assignment(FINAL, "fan-1"),
+                        directory.assignment(FINALE, "fan-2"),
+                        directory.assignment(LATE, "fan-3"),
+                        directory.assignment(FINAL, "left")))
+                .extracting(each -> tuple(each.generation(), each.server()))
+                .containsExactly(
+                        tuple(1799292092948714L, "cell-1-2"),
+                        tuple(1799292093012912L, "cell-1-1"),
+                        tuple(1799292148313049L, "cell-1-2"),
+                        tuple(1799292117899822L, ""));
+        assertThat(directory.listedCount()).isEqualTo(3);
+        assertThat(directory.tenures())
+                .extracting(Tenure::server, Tenure::claims)
+                .containsExactly(tuple("cell-1-1", 1), tuple("cell-1-2", 2));
+    }
+
+    /** The state alone, with no role around it that would go on to change it. */
+    private <S extends ReplicatedState> S open(
+            Source source, Role role, String name, String cell, BiFunction<Mesh, Deaf, S> empty) throws Exception {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        List<Node> nodes = new Layout(FreePorts.forNodes(1), 0)
+                .add(name, host, cell, Lane.A, false, List.of(role))
+                .nodes();
+        Node self = nodes.getFirst();
+        Keyring keys = new Keyring(Provision.of(SigningKey.generate(new Random(1)), self));
+        String group = role == Role.REGISTRY ? "registry" : "directory";
+        try (MachineLoop loop = MachineLoop.bind(group, self.addressOf(role))) {
+            NodeContext context = new NodeContext(loop, self, keys, nodes, (_, _) -> null);
+            Mesh mesh = new Mesh(context, role);
+            S state = empty.apply(mesh, new Deaf());
+            if (source == Source.BACKUP) {
+                Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve(group + ".backup")));
+                state.restore(new ByteArrayInputStream(backup.state()));
+                return state;
+            }
+            loop.start(_ -> mesh);
+            try (RaftMember member = new RaftMember(context, role, host, copy(FIXTURE.resolve(group), source))) {
+                ReplicatedLog log = member.open(state);
+                while (!log.isLeader()) {
+                    assertThat(member.failure()).isNotDone();
+                    Thread.sleep(20);
+                }
+                return CompletableFuture.supplyAsync(() -> state, loop::post).get();
+            }
+        }
+    }
+
+    private Path copy(Path from, Source source) throws IOException {
+        Path to = folder.resolve("member");
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                if (source != Source.LOG_ALONE || !file.getFileName().toString().startsWith("snapshot")) {
+                    Files.copy(file, to.resolve(from.relativize(file)));
+                }
+            }
+        }
+        return to;
+    }
+
+    private static final class Deaf implements RegistryState.Observer, Directory.Watcher {
+        @Override
+        public void onMark(long nonce) {}
+
+        @Override
+        public void onResult(long nonce, Result result) {}
+
+        @Override
+        public void onApplied() {}
+
+        @Override
+        public void onPresence(long sequence, PresenceLog.Event event) {}
+
+        @Override
+        public void onReplaced(Tenure loser, Seat.At winner) {}
+    }
+}
