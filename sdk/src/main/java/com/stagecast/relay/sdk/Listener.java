@@ -27,7 +27,10 @@ public final class Listener implements AutoCloseable {
             throws IOException {
         Relay relay = Relay.resolve(url);
         return new Listener(new ClientLoop<>(
-                "stagecast-listener", relay, env -> new ListenerMachine(env, relay, token, options, events)));
+                "stagecast-listener",
+                relay,
+                env -> new ListenerMachine(env, relay, token, options, new Callbacks.OfListener(events)),
+                ListenerMachine::fail));
     }
 
     public ListenerStats stats() {

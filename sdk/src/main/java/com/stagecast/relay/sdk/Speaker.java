@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk;
 
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.run.ClientLoop;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
@@ -18,13 +19,21 @@ public final class Speaker implements AutoCloseable {
         this.loop = loop;
     }
 
-    /** Starts connecting to the room that a speaker's token names. */
+    /**
+     * Starts connecting to the room that a speaker's token names. An exception from {@code events} is logged, and costs
+     * only that event. If its thread dies of an {@link Error} or a broken socket, it ends with {@link Reason#UNAVAILABLE}.
+     */
     public static Speaker connect(String url, String token, SpeakerEvents events) throws IOException {
         Relay relay = Relay.resolve(url);
+        SpeakerEvents guarded = new Callbacks.OfSpeaker(events);
         return new Speaker(new ClientLoop<>(
                 "stagecast-speaker",
                 relay,
-                env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, events)));
+                env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, guarded),
+                machine -> {
+                    machine.close();
+                    guarded.onEnded(Reason.UNAVAILABLE);
+                }));
     }
 
     /** Sends a packet that was captured just now. Without the floor it is dropped. */

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.Subscriber;
 import com.stagecast.relay.protocol.env.Address;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A cell's way in for one lane. It pulls one copy of each room that the cell's voice servers want from that room's broker,
  * and votes on the brokers' leases. It stores nothing, so a restarted bridge refills itself from its subscribers.
  */
-public final class Bridge implements Machine {
+public final class Bridge implements Machine, FrameSink {
     private static final long BROKER_DEAD_AFTER_NS = 450 * Timing.MS;
 
     /** Between regions, each direction is assumed to take at least a third of the best round trip, up to this. */
@@ -51,7 +52,7 @@ public final class Bridge implements Machine {
         env = context.env();
         self = context.self();
         mesh = new Mesh(context, Role.BRIDGE);
-        brokers = new Subscriber(env, mesh, Role.BROKER, self.lane(), this::brokerOf, this::onFrame);
+        brokers = new Subscriber(env, mesh, Role.BROKER, self.lane(), this::brokerOf, this);
         voiceServers = new Publisher(env, mesh.catalog(), CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
         voter = new Voter(env, mesh, self.name());
         mesh.on(Topic.FENCE, voter::onMessage);
@@ -75,7 +76,13 @@ public final class Bridge implements Machine {
         return Math.min(Math.min(voiceServers.onTick(), brokers.onTick()), Math.min(voter.onTick(), mesh.onTick()));
     }
 
-    private void onFrame(long room, FrameBuffer frame) {
+    @Override
+    public void onSpeakerPresent(long room) {
+        voiceServers.vouchForSpeaker(room);
+    }
+
+    @Override
+    public void onFrame(long room, FrameBuffer frame) {
         Newest newest = newestByRoom.get(room);
         if (newest == null || frame.grant() < newest.grant || frame.brokerEpoch() < newest.brokerEpoch) {
             env.counters().dropped("fenced").increment();

@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -38,6 +39,7 @@ public final class Broker implements Machine {
     private final Publisher bridges;
     private final Speakers speakers;
     private final Counter admitted;
+    private long rollCallAtNs;
 
     public Broker(NodeContext context) {
         env = context.env();
@@ -65,6 +67,10 @@ public final class Broker implements Machine {
     @Override
     public long onTick() {
         witness.onTick();
+        if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
+            rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
+            speakers.callRoll(bridges::vouchForSpeaker);
+        }
         return Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
     }
 

@@ -53,8 +53,17 @@ final class Microphone {
 
     /** An idle source gives way to one that has audio. Two idle ones leave things as they are. */
     private boolean keepsOut(Connection holder, Connection claimant, long nowNs) {
-        long deadAfterNs = DEAD_AFTER_NS + (holder.rests ? SpeakMessage.Ping.REST_NS : 0);
-        return isLive(holder) && nowNs - holder.heardNs < deadAfterNs && (claimant.idle || !holder.idle);
+        return isLiveAndHeard(holder, nowNs) && (claimant.idle || !holder.idle);
+    }
+
+    /** An idle source is an edge whose encoder sends nothing, which is no sign of the speaker. */
+    boolean isAttended(long nowNs) {
+        return connections.stream().anyMatch(each -> isLiveAndHeard(each, nowNs) && !each.idle);
+    }
+
+    private boolean isLiveAndHeard(Connection connection, long nowNs) {
+        long deadAfterNs = DEAD_AFTER_NS + (connection.rests ? SpeakMessage.Ping.REST_NS : 0);
+        return isLive(connection) && nowNs - connection.heardNs < deadAfterNs;
     }
 
     boolean isLive(Connection connection) {

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's speakers, with or without the floor: their sessions, their clocks, and the repair of their uplinks. */
@@ -148,6 +149,19 @@ final class Speakers implements Guests {
             env.counters().get("speakers").set(bySession.size());
         }
         return Math.min(sweepAtNs, reminders.onTick(now));
+    }
+
+    /** Names each room whose floor holder is connected here. */
+    void callRoll(LongConsumer present) {
+        long now = env.nowNs();
+        byRoom.forEach((id, microphones) -> {
+            Room room = catalog.room(id);
+            Microphone holder =
+                    room == null ? null : microphones.get(room.floor().speaker());
+            if (holder != null && holder.isAttended(now)) {
+                present.accept(id);
+            }
+        });
     }
 
     private void connect(Session session, SpeakMessage.Hello hello, SpeakerCheck.Accepted accepted) {

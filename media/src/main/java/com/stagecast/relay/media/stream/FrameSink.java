@@ -5,4 +5,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 /** Takes frames as they arrive: young enough, but perhaps twice and in any order. The buffer is only lent. */
 public interface FrameSink {
     void onFrame(long room, FrameBuffer frame);
+
+    /** A broker has just said that the room's floor holder is connected. */
+    void onSpeakerPresent(long room);
 }

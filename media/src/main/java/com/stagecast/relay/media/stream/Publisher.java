@@ -43,6 +43,7 @@ public final class Publisher {
     private final Long2ObjectMap<List<Lease>> leasesByRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
     private final List<Outlet> unsent = new ArrayList<>();
+    private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
     private final Writer out = new Writer();
     private final Counter framesSent;
     private final Counter datagramsSent;
@@ -134,8 +135,16 @@ public final class Publisher {
         env.gatherUntil(flushAtNs); // the company may as well wait in the socket
     }
 
+    /** Tells the room's subscribers, with the next tick, that its floor holder is connected. */
+    public void vouchForSpeaker(long room) {
+        for (Lease lease : leasesByRoom.getOrDefault(room, List.of())) {
+            rollCalls.add(lease.outlet.link, room);
+        }
+    }
+
     public long onTick() {
         long now = env.nowNs();
+        rollCalls.flush();
         if (now >= sweepAtNs) {
             sweep(now);
         }

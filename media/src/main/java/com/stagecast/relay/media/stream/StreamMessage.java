@@ -11,7 +11,9 @@ enum StreamMessage {
     /** Downstream: a room id and a frame, for any mix of rooms. */
     FRAMES,
     /** Downstream: how many frames were sent since the last pulse, then the slots whose audio would get through. */
-    PULSE;
+    PULSE,
+    /** Downstream: ids of rooms whose floor holder is connected to the broker. */
+    ROLL_CALL;
 
     static final int HEADER_BYTES = 2;
 

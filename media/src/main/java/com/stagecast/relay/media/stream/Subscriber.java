@@ -6,19 +6,16 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +37,7 @@ public final class Subscriber {
     private final LongSet unasked = new LongLinkedOpenHashSet();
     private final LongSet unconfirmed = new LongLinkedOpenHashSet();
     private final Map<Link, SourceHealth> sources = new HashMap<>();
+    private final RoomLists requests = new RoomLists(StreamMessage.SUBSCRIBE);
     private final FrameBuffer frame = new FrameBuffer();
     private final Counter framesReceived;
     private final Counter expired;
@@ -99,6 +97,11 @@ public final class Subscriber {
         switch (StreamMessage.read(in)) {
             case FRAMES -> onFrames(from, health, in);
             case PULSE -> health.onPulse(in, env.nowNs());
+            case ROLL_CALL -> {
+                while (in.remaining() > 0) {
+                    sink.onSpeakerPresent(in.varint());
+                }
+            }
             case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
         }
     }
@@ -151,18 +154,13 @@ public final class Subscriber {
     }
 
     private void subscribe(LongCollection rooms) {
-        Map<Link, Writer> requests = new LinkedHashMap<>();
         rooms.forEach((long id) -> {
             Room room = mesh.catalog().room(id);
             Link source = room == null ? null : router.sourceOf(room);
             if (source != null) {
-                Writer request = requests.computeIfAbsent(source, _ -> StreamMessage.SUBSCRIBE.start(new Writer()));
-                if (request.varint(id).length() > Datagram.MAX_MESSAGE_BYTES - Long.BYTES - 1) {
-                    source.send(request);
-                    requests.remove(source);
-                }
+                requests.add(source, id);
             }
         });
-        requests.forEach(Link::send);
+        requests.flush();
     }
 }

@@ -11,6 +11,7 @@ final class Audience {
     final long room;
     final LaneMerge merge;
     final Broadcast broadcast;
+    final Attendance attendance = new Attendance();
 
     /** The listeners who sit or stand by here, by participant. */
     final Index<String, Seat> seats = new Index<>(Seat.class, seat -> seat.participant);

@@ -1,8 +1,10 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -16,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rooms that this server carries. Each is subscribed while somebody needs it, and leaves nothing behind. */
-final class Audiences {
+final class Audiences implements FrameSink {
     /** Timers of many rooms share one pass over them. */
     private static final long PASS_INTERVAL_NS = 2 * Timing.MS;
 
@@ -47,7 +49,7 @@ final class Audiences {
         this.fanOut = fanOut;
         this.bundling = bundling;
         frameAgeMs = env.counters().get(Vitals.FRAME_AGE_GAUGE);
-        feed = new CellFeed(env, mesh, this::onFrame);
+        feed = new CellFeed(env, mesh, this);
         rooms = env.counters().get("rooms");
     }
 
@@ -67,6 +69,7 @@ final class Audiences {
             duesNs.add(0);
             rooms.set(all.size());
             feed.want(room);
+            audience.attendance.excuse(env.nowNs());
             wake(audience, 0);
         }
         audience.users++;
@@ -112,12 +115,22 @@ final class Audiences {
         return Math.min(dueNs, feed.onTick());
     }
 
-    private void onFrame(long room, FrameBuffer frame) {
+    @Override
+    public void onSpeakerPresent(long room) {
+        Audience audience = byRoom.get(room);
+        if (audience != null) {
+            audience.attendance.excuse(env.nowNs());
+        }
+    }
+
+    @Override
+    public void onFrame(long room, FrameBuffer frame) {
         frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
         if (audience != null) {
             long nowNs = env.nowNs();
             audience.fedNs = nowNs;
+            audience.attendance.excuse(nowNs);
             audience.offer(frame, nowNs);
             wake(audience, Math.min(audience.merge.dueNs(), audience.broadcast.soonestDueNs(nowNs)));
         }
@@ -129,7 +142,8 @@ final class Audiences {
             remove(audience);
             return nowNs;
         }
-        audience.ended = mesh.catalog().room(audience.room) == null;
+        Room room = mesh.catalog().room(audience.room);
+        audience.ended = room == null;
         audience.release(nowNs);
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
@@ -137,6 +151,7 @@ final class Audiences {
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }
+        audience.broadcast.speaker = audience.attendance.look(room, alive, nowNs);
         long nextNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
         duesNs.set(audience.index, nextNs);
         return nextNs;

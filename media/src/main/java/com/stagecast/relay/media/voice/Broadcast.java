@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -53,6 +54,8 @@ final class Broadcast {
 
     final Backlog backlog = new Backlog();
     final byte[] roomKey;
+
+    SpeakerState speaker = SpeakerState.UNKNOWN;
 
     private final FanOut fanOut;
     private final Bundling bundling;
@@ -116,6 +119,7 @@ final class Broadcast {
         frameNs = Math.clamp(frame.durationUs() * 1000L, USUAL_FRAME_NS, LONGEST_FRAME_NS);
         frameDueNs = nowNs + frameNs;
         feedAlive = true;
+        speaker = SpeakerState.CONNECTED;
         backlog.add(frame, nowNs);
         int bundle = bundle();
         boolean hasTime = fanOut.isUpToDate(nowNs);
@@ -242,6 +246,7 @@ final class Broadcast {
         AudioHead.write(
                 fanOut.startBody(),
                 feedAlive,
+                speaker,
                 fanOut.isBusy(nowNs),
                 promiseNs == 0 ? 0 : ms(Math.max(promiseNs + fanOut.lagNs(nowNs), leastPromiseNs())),
                 ms(holdNs()),

@@ -43,7 +43,7 @@ class ListenWireTest {
                         new Request.Proof(-1),
                         new Request.Leave())
                 .forEach(request -> check(request, Request::write, Request::read));
-        check(new AudioHead(true, true, 35, 0, MARK), AudioHead::write, AudioHead::read);
+        check(new AudioHead(true, SpeakerState.LOST, true, 35, 0, MARK), AudioHead::write, AudioHead::read);
         check(new JoinRequest("a.b.c", new byte[3]), (join, out) -> out.raw(join.toBytes()), JoinRequest::read);
     }
 

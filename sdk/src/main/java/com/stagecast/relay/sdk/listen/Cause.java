@@ -27,7 +27,9 @@ public enum Cause {
     /** The same participant joined from somewhere else. */
     REPLACED,
     /** A moderator removed the participant. */
-    REMOVED;
+    REMOVED,
+    /** The listener's thread died of an {@link Error} or a broken socket, which its uncaught exception handler is given. */
+    FAILED;
 
     static Cause of(Reason reason) {
         return switch (reason) {

@@ -47,6 +47,7 @@ final class Gate {
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     final Jam jam = new Jam();
+    final Gaps gaps;
 
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
@@ -64,10 +65,10 @@ final class Gate {
     private long late;
     private long repaired;
     private long datagrams;
-    private long longestGapNs;
 
     Gate(Env env) {
         this.env = env;
+        gaps = new Gaps(env.nowNs());
     }
 
     Mark mark() {
@@ -131,6 +132,9 @@ final class Gate {
             announced = missedOne ? head.previous() : announced;
         }
         from.seen = head.previous().isAfter(from.seen) ? head.previous() : from.seen;
+        if (inTime && head.feedAlive()) {
+            gaps.onWord(head.speaker(), nowNs);
+        }
         from.onAudio(head, stampUs, nowNs - sentNs, inTime, nowNs);
     }
 
@@ -153,9 +157,9 @@ final class Gate {
             long betweenNs = frame.captureNs() - last.captureNs();
             // A new take's first frame may itself be lost, and then the sequence jumps further than time allows.
             lost += Math.min(skipped, Math.max(0, betweenNs / Math.max(1, frame.durationUs() * 1000L)));
-            long silenceNs = Math.max(0, betweenNs - (skipped + 1) * frame.durationUs() * 1000L);
-            longestGapNs = Math.max(longestGapNs, nowNs - lastPlayedNs - Math.min(silenceNs, betweenNs));
+            gaps.onNextInTake(last, frame, nowNs);
         }
+        gaps.onPlayed(nowNs);
         last = frame;
         lastPlayedNs = nowNs;
         played++;
@@ -199,7 +203,19 @@ final class Gate {
 
     ListenerStats stats(int switches, long rttNs) {
         long ageNs = last == null ? 0 : lastPlayedNs - last.captureNs();
-        return new ListenerStats(played, lost, late, repaired, datagrams, switches, rttNs, ageNs, longestGapNs);
+        long nowNs = env.nowNs();
+        return new ListenerStats(
+                played,
+                lost,
+                late,
+                repaired,
+                datagrams,
+                switches,
+                rttNs,
+                ageNs,
+                gaps.longestNs(nowNs),
+                gaps.silentNs(nowNs),
+                gaps.speaker());
     }
 
     /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */

@@ -1,8 +1,9 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 
-/** What a listener tells its application, on the thread that runs it. */
+/** What a listener tells its application, on the thread that runs it. An exception from here is logged, and costs only that event. */
 public interface ListenerEvents {
     /**
      * Plays a frame. Frames come in strictly rising (grant, sequence), each less than 400 ms after its capture. Time
@@ -15,4 +16,7 @@ public interface ListenerEvents {
 
     /** A join was acknowledged, or the listener has moved to another server. */
     default void onSeated(Seating seating) {}
+
+    /** What is known of the speaker has changed. A speaker who is lost shows here within about 2.5 s. */
+    default void onSpeaker(SpeakerState speaker) {}
 }

@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -43,6 +44,7 @@ public final class ListenerMachine implements Machine {
     private ListenerState state = ListenerState.JOINING;
     private Cause cause = Cause.NONE;
     private @Nullable Seating seating;
+    private SpeakerState speakerTold = SpeakerState.UNKNOWN;
     private int switches;
     private long silentSinceNs;
     private long moveUntilNs;
@@ -102,6 +104,11 @@ public final class ListenerMachine implements Machine {
         end(Cause.LEFT);
     }
 
+    /** For a host that cannot run it any longer. */
+    public void fail() {
+        end(Cause.FAILED);
+    }
+
     @Override
     public void onDatagram(Address from, Reader in) {
         try {
@@ -152,6 +159,7 @@ public final class ListenerMachine implements Machine {
         if (server != null && line == lines.standby()) {
             failover.onShownByStandby(line.newest, server, line, nowNs);
         }
+        tellOfSpeaker();
         play(nowNs);
         boolean usual = line == server && silentSinceNs == 0 && !failover.isInDoubt() && gate.isWhole();
         dueNs = usual && line.isSound(nowNs) && !failover.isLeaking(line, nowNs)
@@ -165,6 +173,13 @@ public final class ListenerMachine implements Machine {
             if (frame != null) {
                 events.onFrame(frame);
             }
+        }
+    }
+
+    private void tellOfSpeaker() {
+        if (speakerTold != gate.gaps.speaker() && state != ListenerState.ENDED) {
+            speakerTold = gate.gaps.speaker();
+            events.onSpeaker(speakerTold);
         }
     }
 
@@ -299,6 +314,10 @@ public final class ListenerMachine implements Machine {
         } else if (state == ListenerState.LISTENING && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
             show(ListenerState.RECONNECTING, answers(server, nowNs) ? Cause.NO_FEED : Cause.SERVER_LOST);
         }
+        if (state == ListenerState.RECONNECTING) {
+            gate.gaps.onCutOff();
+            tellOfSpeaker();
+        }
         return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
     }
 
@@ -354,6 +373,7 @@ public final class ListenerMachine implements Machine {
     private void end(Cause why) {
         lines.hangUpAll();
         search.stop();
+        gate.gaps.onEnded(env.nowNs());
         show(ListenerState.ENDED, why);
     }
 

@@ -1,5 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.SpeakerState;
+
 /**
  * A listener's quality figures since it was made.
  *
@@ -11,7 +13,10 @@ package com.stagecast.relay.sdk.listen;
  * @param switches how often it has changed servers
  * @param rttNs the smoothed round trip to its server, or 0 while it has none
  * @param ageNs at most this long passed between the capture and the play of the last frame
- * @param longestGapNs the longest wait between two played frames, less the speaker's silence
+ * @param longestGapNs the longest wait for audio since the first frame, the present one included. The time for which
+ *     the speaker was lost counts; the silence of a connected speaker or of a free floor does not
+ * @param silentNs the time since the last played frame, whatever the reason, or since the listener was made
+ * @param speaker what is known of the speaker now, which gives the reason
  */
 public record ListenerStats(
         long played,
@@ -22,4 +27,6 @@ public record ListenerStats(
         int switches,
         long rttNs,
         long ageNs,
-        long longestGapNs) {}
+        long longestGapNs,
+        long silentNs,
+        SpeakerState speaker) {}

@@ -21,6 +21,7 @@ import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs one client's machine on a daemon thread, with a UDP socket of its own and a {@link Fallback} for it. */
@@ -39,14 +40,18 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final Thread thread;
     private volatile boolean stopped;
 
-    /** Builds the machine on the caller's thread, so that bad arguments are thrown there, and starts it. */
-    public ClientLoop(String name, Relay relay, Function<Env, M> build) throws IOException {
+    /**
+     * Builds the machine on the caller's thread, so that bad arguments are thrown there, and starts it.
+     *
+     * @param onFailure the last call on a thread that is dying, whose application would otherwise wait for ever
+     */
+    public ClientLoop(String name, Relay relay, Function<Env, M> build, Consumer<M> onFailure) throws IOException {
         fallback = new Fallback(relay.gateways(), counters, this::wake);
         machine = build.apply(this);
         selector = Selector.open();
         channel = DatagramChannel.open();
         channel.bind(null).configureBlocking(false).register(selector, SelectionKey.OP_READ);
-        thread = new Thread(this::run, name);
+        thread = new Thread(() -> run(onFailure), name);
         thread.setDaemon(true);
         thread.start();
     }
@@ -126,34 +131,46 @@ public final class ClientLoop<M extends Machine> implements Env {
         return counters;
     }
 
-    private void run() {
-        ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
-        Reader reader = new Reader(buffer.array());
+    private void run(Consumer<M> onFailure) {
         try (selector;
                 channel) {
-            while (!stopped) {
-                long waitNs = Math.min(ask(Machine::onTick), nowNs() + Timing.SECOND) - nowNs();
-                selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
-                selector.selectedKeys().clear();
-                synchronized (turn) {
-                    SocketAddress from;
-                    for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
-                        machine.onDatagram(
-                                Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
-                        ((Buffer) buffer).clear(); // the overload that Android 8 has
-                        fallback.onUdpAnswered();
-                    }
-                    serveFallback();
-                    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-                        task.run();
+            try {
+                serve();
+            } finally {
+                if (!stopped) {
+                    stopped = true;
+                    synchronized (turn) {
+                        onFailure.accept(machine);
                     }
                 }
             }
         } catch (IOException e) {
             throw new UncheckedIOException("the client's socket failed", e);
         } finally {
-            stopped = true;
             fallback.close();
+        }
+    }
+
+    private void serve() throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
+        Reader reader = new Reader(buffer.array());
+        while (!stopped) {
+            long waitNs = Math.min(ask(Machine::onTick), nowNs() + Timing.SECOND) - nowNs();
+            selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
+            selector.selectedKeys().clear();
+            synchronized (turn) {
+                SocketAddress from;
+                for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
+                    machine.onDatagram(
+                            Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
+                    ((Buffer) buffer).clear(); // the overload that Android 8 has
+                    fallback.onUdpAnswered();
+                }
+                serveFallback();
+                for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                    task.run();
+                }
+            }
         }
     }
 

@@ -12,10 +12,16 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
@@ -203,6 +209,68 @@ class RunningNodeTest {
                     awaitAudio(speaker, heard);
                 }
             }
+        }
+    }
+
+    @Test
+    void clientsOutliveAnExceptionInACallbackAndSayWhenAnErrorEndsThem() throws Exception {
+        start("one", "two");
+        admin(new Write.CreateRoom("final"));
+        admin(new Write.GrantFloor("final", "SPEAKER"));
+        Clumsy app = new Clumsy();
+        try (Speaker speaker = Speaker.connect(dir.relayUrl(), token("final", Claims.Access.SPEAKER), app);
+                Listener _ = Listener.join(dir.relayUrl(), token("final", Claims.Access.LISTENER), app)) {
+            awaitAudio(speaker, app.heard);
+
+            app.doomed = true;
+            admin(new Write.RevokeFloor("final"));
+
+            assertThat(app.listenerEnd.get()).isEqualTo(Cause.FAILED);
+            assertThat(app.speakerEnd.get()).isEqualTo(Reason.UNAVAILABLE);
+        }
+    }
+
+    /** An application whose callbacks all throw. */
+    private static final class Clumsy implements ListenerEvents, SpeakerEvents {
+        final AtomicInteger heard = new AtomicInteger();
+        final CompletableFuture<Cause> listenerEnd = new CompletableFuture<>();
+        final CompletableFuture<Reason> speakerEnd = new CompletableFuture<>();
+        volatile boolean doomed;
+
+        @Override
+        public void onFrame(Frame frame) {
+            heard.incrementAndGet();
+            stumble();
+        }
+
+        @Override
+        public void onState(ListenerState state, Cause cause) {
+            if (state == ListenerState.ENDED) {
+                listenerEnd.complete(cause);
+            }
+            stumble();
+        }
+
+        @Override
+        public void onSpeaker(SpeakerState speaker) {
+            stumble();
+        }
+
+        @Override
+        public void onFloor(long grant) {
+            stumble();
+        }
+
+        @Override
+        public void onEnded(Reason reason) {
+            speakerEnd.complete(reason);
+        }
+
+        private void stumble() {
+            if (doomed) {
+                throw new NoClassDefFoundError("a decoder that the test lacks on purpose");
+            }
+            throw new IllegalStateException("thrown by the test");
         }
     }
 

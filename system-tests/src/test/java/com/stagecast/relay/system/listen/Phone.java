@@ -2,6 +2,7 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -26,6 +27,7 @@ final class Phone implements ListenerEvents {
     final ListenerMachine machine;
     final List<Cause> causes = new ArrayList<>();
     final List<ListenerState> states = new ArrayList<>();
+    final List<SpeakerState> speakers = new ArrayList<>();
 
     long uplinkNs;
     long downlinkNs;
@@ -124,6 +126,11 @@ final class Phone implements ListenerEvents {
     @Override
     public void onSeated(Seating seating) {
         moves++;
+    }
+
+    @Override
+    public void onSpeaker(SpeakerState speaker) {
+        speakers.add(speaker);
     }
 
     void carry(boolean up, byte[] datagram, LongConsumer arriveAfterNs) {

@@ -105,7 +105,8 @@ class TunnelTest {
         ClientLoop<SpeakerMachine> speaker = new ClientLoop<>(
                 "speaker",
                 relay,
-                env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {}));
+                env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {}),
+                SpeakerMachine::close);
         Runnable speak = () -> speaker.post(() -> speaker.machine().send(new byte[] {42}, 20_000, speaker.nowNs()));
         try (Fan fan = new Fan(relay)) {
             await(speak, () -> fan.heard.size() >= 50 && sumOf("standbys") > 0);
@@ -148,7 +149,10 @@ class TunnelTest {
         Fan(Relay relay) throws IOException {
             String token = token("fan", "final", Access.LISTENER);
             loop = new ClientLoop<>(
-                    "fan", relay, env -> new ListenerMachine(env, relay, token, ListenerOptions.DEFAULT, this));
+                    "fan",
+                    relay,
+                    env -> new ListenerMachine(env, relay, token, ListenerOptions.DEFAULT, this),
+                    ListenerMachine::fail);
         }
 
         @Override

@@ -1,0 +1,32 @@
+package com.stagecast.relay.media.stream;
+
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Gathers room ids for each neighbour, and sends them in as few messages of one kind as will hold them. */
+final class RoomLists {
+    private final StreamMessage kind;
+    private final Map<Link, Writer> unsent = new LinkedHashMap<>();
+
+    RoomLists(StreamMessage kind) {
+        this.kind = kind;
+    }
+
+    void add(Link to, long room) {
+        Writer message = unsent.computeIfAbsent(to, _ -> kind.start(new Writer()));
+        if (message.varint(room).length() > Datagram.MAX_MESSAGE_BYTES - Long.BYTES - 1) {
+            to.send(message);
+            unsent.remove(to);
+        }
+    }
+
+    void flush() {
+        if (!unsent.isEmpty()) {
+            unsent.forEach(Link::send);
+            unsent.clear();
+        }
+    }
+}

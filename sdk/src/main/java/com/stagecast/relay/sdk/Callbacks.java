@@ -1,0 +1,87 @@
+package com.stagecast.relay.sdk;
+
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+
+/**
+ * Stands between a client and its application, so that an exception in a callback costs that one event: a packet that
+ * a decoder rejects must not end the show.
+ */
+abstract class Callbacks {
+    private long thrown;
+
+    /** Logs the 1st, 2nd, 4th, 8th and so on, since a callback that always throws does so 50 times a second. */
+    final void call(String name, Runnable callback) {
+        try {
+            callback.run();
+        } catch (Exception e) { // Kotlin throws checked ones too
+            if (Long.bitCount(++thrown) == 1) {
+                Logger.getLogger(Callbacks.class.getName())
+                        .log(Level.SEVERE, "The application's " + name + " threw (" + thrown + " so far)", e);
+            }
+        }
+    }
+
+    static final class OfListener extends Callbacks implements ListenerEvents {
+        private final ListenerEvents application;
+
+        OfListener(ListenerEvents application) {
+            this.application = application;
+        }
+
+        @Override
+        public void onFrame(Frame frame) {
+            call("onFrame", () -> application.onFrame(frame));
+        }
+
+        @Override
+        public void onState(ListenerState state, Cause cause) {
+            call("onState", () -> application.onState(state, cause));
+        }
+
+        @Override
+        public void onSeated(Seating seating) {
+            call("onSeated", () -> application.onSeated(seating));
+        }
+
+        @Override
+        public void onSpeaker(SpeakerState speaker) {
+            call("onSpeaker", () -> application.onSpeaker(speaker));
+        }
+    }
+
+    static final class OfSpeaker extends Callbacks implements SpeakerEvents {
+        private final SpeakerEvents application;
+        private boolean ended;
+
+        OfSpeaker(SpeakerEvents application) {
+            this.application = application;
+        }
+
+        @Override
+        public void onFloor(long grant) {
+            call("onFloor", () -> application.onFloor(grant));
+        }
+
+        @Override
+        public void onLanes(int connected) {
+            call("onLanes", () -> application.onLanes(connected));
+        }
+
+        @Override
+        public void onEnded(Reason reason) {
+            if (!ended) {
+                ended = true;
+                call("onEnded", () -> application.onEnded(reason));
+            }
+        }
+    }
+}

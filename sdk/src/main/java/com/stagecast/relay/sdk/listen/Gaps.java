@@ -1,0 +1,81 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.wire.Frame;
+
+/**
+ * Tells the waits that a listener suffers from the silences that a speaker chooses. Frames show a wait only once it is
+ * over, and never show that the speaker was gone, so the servers' word on the speaker counts too.
+ */
+final class Gaps {
+    private static final long NO_OUTAGE = Long.MAX_VALUE;
+
+    private SpeakerState said = SpeakerState.UNKNOWN;
+    private long lastSoundNs;
+    private long wellNs;
+    private long outageSinceNs = NO_OUTAGE;
+    private long longestNs;
+    private boolean hasPlayed;
+
+    Gaps(long nowNs) {
+        lastSoundNs = nowNs;
+    }
+
+    /** Takes the word of a server that has a feed. */
+    void onWord(SpeakerState word, long nowNs) {
+        if (word == SpeakerState.LOST) {
+            startOutage(wellNs - (said == SpeakerState.CONNECTED ? SpeakerState.LOST_AFTER_NS : 0));
+        } else {
+            endOutage(nowNs);
+            wellNs = nowNs;
+        }
+        said = word;
+    }
+
+    void onCutOff() {
+        startOutage(wellNs);
+        said = SpeakerState.UNKNOWN;
+    }
+
+    /** Nobody waits for a listener that has ended. */
+    void onEnded(long nowNs) {
+        endOutage(nowNs);
+        said = SpeakerState.UNKNOWN;
+    }
+
+    void onPlayed(long nowNs) {
+        endOutage(nowNs);
+        lastSoundNs = nowNs;
+        hasPlayed = true;
+    }
+
+    /** Call it before {@link #onPlayed}, for a frame of the same take as the last one played. */
+    void onNextInTake(Frame last, Frame next, long nowNs) {
+        long spokenNs = (next.sequence() - last.sequence()) * next.durationUs() * 1000L;
+        long silenceNs = Math.max(0, next.captureNs() - last.captureNs() - spokenNs);
+        longestNs = Math.max(longestNs, nowNs - lastSoundNs - silenceNs);
+    }
+
+    SpeakerState speaker() {
+        return said;
+    }
+
+    long silentNs(long nowNs) {
+        return nowNs - lastSoundNs;
+    }
+
+    long longestNs(long nowNs) {
+        return outageSinceNs == NO_OUTAGE ? longestNs : Math.max(longestNs, nowNs - outageSinceNs);
+    }
+
+    private void startOutage(long sinceNs) {
+        if (hasPlayed && outageSinceNs == NO_OUTAGE) {
+            outageSinceNs = Math.max(sinceNs, lastSoundNs);
+        }
+    }
+
+    private void endOutage(long nowNs) {
+        longestNs = longestNs(nowNs);
+        outageSinceNs = NO_OUTAGE;
+    }
+}
