@@ -347,7 +347,7 @@ paths:
               required: [within_ms]
               properties:
                 within_ms: { $ref: "#/components/schemas/DrainWithin" }
-                force: { type: boolean, default: false, description: Drain it even if no other cell takes listeners. Without this that is a `conflict`. }
+                force: { $ref: "#/components/schemas/DrainForce" }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
@@ -401,6 +401,7 @@ paths:
               required: [within_ms]
               properties:
                 within_ms: { $ref: "#/components/schemas/DrainWithin" }
+                force: { $ref: "#/components/schemas/DrainForce" }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
@@ -468,6 +469,7 @@ components:
     Health: { type: string, enum: [up, down, unknown] }
     Lane: { type: string, enum: [a, b] }
     DrainWithin: { type: integer, minimum: 0, maximum: 86400000 }
+    DrainForce: { type: boolean, default: false, description: "Drain even if listeners have nowhere to go, or a speaker is on air through its edge. Without this that is a `conflict`." }
     DrainBy: { type: integer, description: "The drain's deadline as Unix time in milliseconds, or 0." }
     Roles: { type: array, items: { type: string, enum: [voice, bridge, broker, registry, directory] } }
 
@@ -566,5 +568,6 @@ components:
                   load_percent: { type: integer }
                   frame_age_ms: { type: integer, description: How old the last frame was when it got there. }
                   dropped: { type: integer, description: "Datagrams and frames since it started, but for the slower lane's copies." }
+                  on_air: { type: integer, description: "Speakers who have the floor and come in through its WHIP, RTP or WebSocket edge." }
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }

@@ -144,41 +144,15 @@ class ApiTest {
     }
 
     @Test
-    void drainsTheLastCellThatTakesListenersOnlyByForce() {
-        Write.Drain east = new Write.Drain(Write.Target.CELL, "east", 1000);
-        assertThat(problem(east)).isEqualTo(Problem.CONFLICT);
+    void drainsTheLastCellOrServerOnlyByForce() {
+        for (Write.Target target : Write.Target.values()) {
+            String name = target == Write.Target.CELL ? "east" : "voice";
+            assertThat(problem(new Write.Drain(target, name, 1000))).isEqualTo(Problem.CONFLICT);
 
-        ok(new Write.PutCell("west", 100));
-        assertThat(problem(east)).as("west has no server").isEqualTo(Problem.CONFLICT);
-
-        ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
-        ok(new Write.Drain(Write.Target.CELL, "west", 1000));
-        assertThat(problem(east)).as("west is draining").isEqualTo(Problem.CONFLICT);
-
-        ok(new Write.CancelDrain(Write.Target.CELL, "west"));
-        ok(new Write.Drain(Write.Target.NODE, "west-1", 1000));
-        assertThat(problem(east)).as("west's server is draining").isEqualTo(Problem.CONFLICT);
-        assertThat(ok(new Read.GetCluster()).cells().getFirst().drainByMs()).isZero();
-
-        ok(new Write.Drain(Write.Target.CELL, "east", 1000, true));
-        assertThat(ok(new Read.GetCluster()).cells().getFirst().drainByMs()).isPositive();
-        ok(east); // Only its deadline changes.
-    }
-
-    @Test
-    void answersARetriedDrainAsAtFirstThoughItsCellIsNowTheLast() {
-        ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
-        Write.Drain east = new Write.Drain(Write.Target.CELL, "east", 1000);
-        CompletableFuture<Answer<Write.Change>> first = new CompletableFuture<>();
-        CompletableFuture<Answer<Write.Change>> again = new CompletableFuture<>();
-        client.call("once", east, first::complete);
-        assertThat(first.join()).isInstanceOf(Answer.Ok.class);
-        ok(new Write.CancelDrain(Write.Target.CELL, "east"));
-        ok(new Write.Drain(Write.Target.CELL, "west", 1000));
-
-        client.call("once", east, again::complete);
-
-        assertThat(again.join()).isEqualTo(first.join());
+            ok(new Write.Drain(target, name, 1000, true));
+            ok(new Write.Drain(target, name, 2000)); // Only its deadline changes.
+            ok(new Write.CancelDrain(target, name));
+        }
     }
 
     @Test
@@ -195,7 +169,7 @@ class ApiTest {
     void addsDrainsAndRemovesCellsAndNodes() {
         ok(new Write.PutNode(registry.node("west-1", Role.VOICE, "west", Lane.B)));
         ok(new Write.PutCell("west", 7));
-        ok(new Write.Drain(Write.Target.CELL, "west", 1000));
+        ok(new Write.Drain(Write.Target.CELL, "west", 1000, true));
         ok(new Write.Drain(Write.Target.NODE, "west-1", 1000));
         ok(new Write.CancelDrain(Write.Target.NODE, "west-1"));
         ClusterInfo cluster = ok(new Read.GetCluster());

@@ -63,7 +63,7 @@ public final class Endpoints {
                     .withFixed("drain_by_ms", 0),
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)
-                    .withFixed("force", false)
+                    .withDefaults(Map.of("force", false))
                     .withFixed("target", "node"),
             Endpoint.of("DELETE /v1/nodes/{name}/drain", Write.CancelDrain.class, Write.Change.class)
                     .withFixed("target", "node"));

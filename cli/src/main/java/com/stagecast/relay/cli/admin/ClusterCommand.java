@@ -39,9 +39,16 @@ public final class ClusterCommand {
     }
 
     /** What a drain has yet to move. The listeners of a cell that does not answer are not known. */
-    private record Progress(long listeners, long slots, boolean known) {
-        boolean isDone() {
-            return known && listeners == 0 && slots == 0;
+    private record Progress(long listeners, long slots, long speakers, boolean known) {
+        /** No drain moves a speaker, so one that was forced does not wait for any. */
+        boolean isDone(boolean forced) {
+            return known && listeners == 0 && slots == 0 && (forced || speakers == 0);
+        }
+
+        @Override
+        public String toString() {
+            String onAir = speakers == 0 ? "" : "; " + speakers + " on air through it, whom a restart would cut off";
+            return known ? listeners + " listeners and " + slots + " slots left" + onAir : "its cell does not answer";
         }
     }
 
@@ -92,7 +99,7 @@ public final class ClusterCommand {
     @Command(
             description = {
                 "Move the listeners of a cell or a server, or a broker's slots, elsewhere.",
-                "A --node with no other role exits at the deadline."
+                "A --node with no other role exits at the deadline, or once no speaker is on air through it."
             })
     void drain(
             @Mixin Api api,
@@ -104,11 +111,14 @@ public final class ClusterCommand {
                             description = "The deadline (default: ${DEFAULT-VALUE}).")
                     int withinS,
             @Option(names = "--wait", description = "Show progress, and return when nothing is left.") boolean wait,
-            @Option(names = "--force", description = "Drain a cell even if no other takes listeners.") boolean force)
+            @Option(
+                            names = "--force",
+                            description = "Even if listeners have nowhere to go, or a speaker is on air through it.")
+                    boolean force)
             throws IOException, InterruptedException {
         api.run(new Write.Drain(drained.target(), drained.name(), withinS * 1000L, force));
         if (wait) {
-            await(api, drained, Duration.ofSeconds(withinS).plus(GRACE));
+            await(api, drained, Duration.ofSeconds(withinS).plus(GRACE), force);
         }
     }
 
@@ -117,15 +127,13 @@ public final class ClusterCommand {
         api.run(new Write.CancelDrain(drained.target(), drained.name()));
     }
 
-    private static void await(Api api, Drained drained, Duration limit) throws IOException, InterruptedException {
+    private static void await(Api api, Drained drained, Duration limit, boolean forced)
+            throws IOException, InterruptedException {
         long untilNs = System.nanoTime() + limit.toNanos();
         while (true) {
             Progress left = progress(api.call(new Read.GetCluster()), drained);
-            api.note(
-                    left.known()
-                            ? left.listeners() + " listeners and " + left.slots() + " slots left"
-                            : "its cell does not answer");
-            if (left.isDone()) {
+            api.note(left.toString());
+            if (left.isDone(forced)) {
                 return;
             }
             if (System.nanoTime() - untilNs > 0) {
@@ -146,6 +154,7 @@ public final class ClusterCommand {
                         .filter(slot -> !drained.node.isEmpty()
                                 && List.of(slot.broker(), slot.deposed()).contains(drained.node))
                         .count(),
+                nodes.stream().mapToLong(node -> node.vitals().onAir()).sum(),
                 nodes.stream().noneMatch(node -> node.health() == ClusterInfo.Health.UNKNOWN));
     }
 }

@@ -8,6 +8,11 @@ public sealed interface Write<A> extends Request<A> {
     /** As the expected grant: whichever it is. */
     long ANY_GRANT = -1;
 
+    /** Whether it takes nodes out of service. */
+    default boolean withdraws() {
+        return this instanceof Drain || this instanceof RemoveNode || this instanceof RemoveCell;
+    }
+
     /**
      * Opens a room.
      *
@@ -59,7 +64,8 @@ public sealed interface Write<A> extends Request<A> {
     /**
      * Moves a voice server's or a cell's listeners, or a broker's slots, elsewhere within a time.
      *
-     * @param force whether to drain a cell even if no other takes listeners; the log does not keep it
+     * @param force whether to go ahead even if listeners have nowhere to go, or a speaker comes in there;
+     *     the log does not keep it
      */
     record Drain(Target target, String name, long withinMs, boolean force) implements Write<Change> {
         public Drain(Target target, String name, long withinMs) {

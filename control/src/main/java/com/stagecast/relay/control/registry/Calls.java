@@ -8,6 +8,8 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
+import com.stagecast.relay.control.uplink.CellRecords;
+import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Env;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that this member has taken. Each is offered to the leader until this member itself applies it, and is
@@ -36,16 +39,29 @@ final class Calls {
     private final Env env;
     private final RegistryState state;
     private final Voters voters;
-    private final Consumer<Command> leader;
+    private final CellSurvey survey;
+    private final Leader leader;
     private final Map<Long, Open> unapplied = new LinkedHashMap<>();
     private final List<AtBarrier> atBarrier = new ArrayList<>();
     private long checkAtNs;
+
+    /** The way to whichever member leads. */
+    interface Leader {
+        /** The version is that of this member's catalog, by which a withdrawal was judged. */
+        void offer(Command command, long version);
+    }
 
     private static final class Open {
         final Command.Awaited command;
         final long deadlineNs;
         final Consumer<Answer<Object>> done;
         long offerAtNs;
+
+        /** What the cells said, if it is a withdrawal that must be judged again when another gets in first. */
+        @Nullable
+        Map<String, List<CellRecords.Server>> servers;
+
+        long judgedAtVersion;
 
         Open(Command.Awaited command, long deadlineNs, Consumer<Answer<Object>> done) {
             this.command = command;
@@ -67,7 +83,8 @@ final class Calls {
         }
     }
 
-    Calls(Env env, RegistryState state, Voters voters, Consumer<Command> leader) {
+    Calls(Env env, RegistryState state, Voters voters, CellSurvey survey, Leader leader) {
+        this.survey = survey;
         this.env = env;
         this.state = state;
         this.voters = voters;
@@ -79,45 +96,68 @@ final class Calls {
                 ? new UUID(env.random().nextLong(), env.random().nextLong())
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
         Command.Call call = new Command.Call(env.random().nextLong(), id, env.wallMs(), write);
-        if (write instanceof Write.Drain drain && CellDrains.needsCheck(drain)) {
-            drainCell(call, drain.name(), done);
+        Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
+        if (write instanceof Write.AssignCells assign) {
+            judge(call, open, () -> {
+                DrainRules.checkAssignment(state.catalog(), assign);
+                open(open);
+            });
+        } else if (write.withdraws() && !(write instanceof Write.Drain drain && drain.force())) {
+            judge(call, open, () -> survey(open));
         } else {
-            open(call, WRITE_TIMEOUT_NS, done);
+            open(open);
         }
     }
 
-    /** A retry of a drain that was made is not checked, since it must get its first answer again. */
-    private void drainCell(Command.Call call, String cell, Consumer<Answer<Object>> done) {
-        long deadlineNs = env.nowNs() + WRITE_TIMEOUT_NS;
+    /** A retry of a write that was made is not judged, since it must get its first answer again. */
+    private void judge(Command.Call call, Open open, Runnable judgement) {
         catchUp(caughtUp -> {
-            if (caughtUp instanceof Answer.Failed<Object>) {
-                done.accept(caughtUp);
-                return;
-            }
             try {
-                if (!state.hasAnswered(call.requestId())) {
-                    CellDrains.check(state.catalog(), cell, unappliedWrites());
+                if (caughtUp instanceof Answer.Failed<Object>) {
+                    finish(open, caughtUp);
+                } else if (state.hasAnswered(call.requestId())) {
+                    open(open);
+                } else {
+                    judgement.run();
                 }
-                open(call, deadlineNs - env.nowNs(), done);
             } catch (RefusedException e) {
-                done.accept(e.toAnswer());
+                finish(open, e.toAnswer());
             }
         });
     }
 
-    private List<Write<?>> unappliedWrites() {
-        List<Write<?>> writes = new ArrayList<>();
-        for (Open each : unapplied.values()) {
-            if (each.command instanceof Command.Call call) {
-                writes.add(call.write());
+    private void survey(Open open) {
+        survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
+            open.servers = replies.byCell();
+            if (!isRefused(open)) {
+                open(open);
             }
+        });
+    }
+
+    /** Judges a withdrawal unless that was done after the last one, and answers it if it is refused. */
+    private boolean isRefused(Open open) {
+        boolean judged = open.judgedAtVersion > 0 && open.judgedAtVersion >= state.lastWithdrawal();
+        if (judged
+                || open.servers == null
+                || !(open.command instanceof Command.Call call)
+                || state.hasAnswered(call.requestId())) {
+            return false;
         }
-        return writes;
+        try {
+            new DrainRules(state.catalog(), open.servers).check(call.write());
+            open.judgedAtVersion = state.catalog().version();
+            open.offerAtNs = 0;
+            return false;
+        } catch (RefusedException e) {
+            finish(open, e.toAnswer());
+            return true;
+        }
     }
 
     /** Succeeds once this member has every write that was acknowledged before now. */
     void catchUp(Consumer<Answer<Object>> done) {
-        open(new Command.Mark(env.random().nextLong()), READ_TIMEOUT_NS, done);
+        open(new Open(new Command.Mark(env.random().nextLong()), env.nowNs() + READ_TIMEOUT_NS, done));
     }
 
     void onMark(long nonce) {
@@ -179,6 +219,7 @@ final class Calls {
                     .values()
                     .removeIf(call ->
                             expires(call, now, Problem.UNAVAILABLE, "no majority of the registry answered in time"));
+            unapplied.values().removeIf(this::isRefused);
             atBarrier.removeIf(waiting -> expires(
                     waiting.call,
                     now,
@@ -193,19 +234,18 @@ final class Calls {
         return command instanceof Command.Call call && !(call.write() instanceof Write.AssignCells);
     }
 
-    private void open(Command.Awaited command, long timeoutNs, Consumer<Answer<Object>> done) {
-        Open call = new Open(command, env.nowNs() + timeoutNs, done);
+    private void open(Open call) {
         if (unapplied.size() + atBarrier.size() >= MAX_OPEN) {
             finish(call, new Answer.Failed<>(Problem.OVERLOADED, "this member has " + MAX_OPEN + " requests open"));
         } else {
-            unapplied.put(command.nonce(), call);
+            unapplied.put(call.command.nonce(), call);
             offer(call);
         }
     }
 
     private void offer(Open call) {
         call.offerAtNs = env.nowNs() + OFFER_AGAIN_NS;
-        leader.accept(call.command);
+        leader.offer(call.command, state.catalog().version());
     }
 
     private boolean expires(Open call, long now, Problem problem, String message) {

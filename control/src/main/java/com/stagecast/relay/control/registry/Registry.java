@@ -44,6 +44,7 @@ public final class Registry implements Machine, Operations {
     private final Barrier barrier;
     private final BrokerWatch brokers;
     private final Preflight preflight;
+    private final Turnstile turnstile;
     private final Warden warden;
     private final CellSurvey survey;
     private final Diagnoses diagnoses;
@@ -65,9 +66,10 @@ public final class Registry implements Machine, Operations {
         barrier = new Barrier(env, mesh, state, voters, brokers, proposer);
         preflight = new Preflight(env, mesh.catalog(), brokers, proposer);
         warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
-        calls = new Calls(env, state, voters, this::offer);
-        enrolment = new Enrolment(context, mesh, calls, this);
+        turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
+        calls = new Calls(env, state, voters, survey, this::offer);
+        enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh, survey);
         reads = new Reads(
                 state,
@@ -144,6 +146,7 @@ public final class Registry implements Machine, Operations {
             leader = named;
             barrier.reset();
             preflight.reset();
+            turnstile.reset();
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);
         }
@@ -161,13 +164,13 @@ public final class Registry implements Machine, Operations {
         }
     }
 
-    private void offer(Command command) {
+    private void offer(Command command, long version) {
         Link link = mesh.link(leader, Role.REGISTRY);
         if (leading) {
-            preflight.admit(command);
+            admit(command, version);
         } else if (link != null) {
             Command.write(out.clear().choice(Topic.PROPOSAL), command);
-            link.send(out);
+            link.send(out.varint(version));
         }
     }
 
@@ -177,6 +180,14 @@ public final class Registry implements Machine, Operations {
         }
         if (leading) {
             proposer.announceCommits();
+            admit(command, in.varint());
+        }
+    }
+
+    private void admit(Command command, long judgedAtVersion) {
+        if (command instanceof Command.Call call && call.write().withdraws()) {
+            turnstile.admit(command, judgedAtVersion);
+        } else {
             preflight.admit(command);
         }
     }
@@ -210,6 +221,7 @@ public final class Registry implements Machine, Operations {
         @Override
         public void onMark(long nonce) {
             leases.onMark(nonce);
+            turnstile.onMark(nonce);
             calls.onMark(nonce);
         }
 

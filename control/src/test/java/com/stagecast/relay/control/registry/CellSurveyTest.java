@@ -163,21 +163,6 @@ class CellSurveyTest {
     }
 
     @Test
-    void refusesTheSecondOfTwoDrainsThatTogetherWouldLeaveNoCell() {
-        ok(new Write.PutNode(node(8, Role.VOICE, "west", Lane.A)));
-        List<Answer<Write.Change>> answers = new ArrayList<>();
-        member.env()
-                .post(() -> List.of("east", "west")
-                        .forEach(cell ->
-                                registry.call("", new Write.Drain(Write.Target.CELL, cell, 1000), answers::add)));
-        world.runUntil(() -> answers.size() == 2, 5 * SECOND);
-
-        assertThat(registry.catalog().cells())
-                .filteredOn(cell -> cell.drainByMs() != 0)
-                .hasSize(1);
-    }
-
-    @Test
     void leavesOutOnlyACellThatBabbles() {
         east.seat("ann", 1, "server");
         west.mesh.on(Topic.CELL, (from, question) -> {

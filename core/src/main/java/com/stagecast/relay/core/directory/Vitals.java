@@ -11,12 +11,16 @@ import java.util.Map;
  * @param fed whether its feed is alive
  * @param frameAgeMs how old the last frame was when it got there
  * @param dropped datagrams and frames since it started, but for the slower lane's copies
+ * @param onAir how many speakers who have the floor come in through its WHIP, RTP or WebSocket edge
  */
-public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped, CanaryState canary) {
-    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, CanaryState.NONE);
+public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped, int onAir, CanaryState canary) {
+    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, CanaryState.NONE);
 
     /** The gauge that a voice server keeps for this. */
     public static final String FRAME_AGE_GAUGE = "frame_age_ms";
+
+    /** The gauge that its edge keeps. */
+    public static final String ON_AIR_GAUGE = "ingest_on_air";
 
     public static Vitals of(Env env, boolean fed) {
         Map<String, Long> counters = env.counters().snapshot();
@@ -26,19 +30,24 @@ public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped,
                 .mapToLong(counter -> counter.getValue())
                 .sum();
         int ageMs = Math.clamp(env.counters().get(FRAME_AGE_GAUGE).value(), 0, Integer.MAX_VALUE);
-        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped, CanaryState.shownIn(counters));
+        int onAir = (int) env.counters().get(ON_AIR_GAUGE).value();
+        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped, onAir, CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {
-        return new Vitals(fed, loadPercent, frameAgeMs, dropped, state);
+        return new Vitals(fed, loadPercent, frameAgeMs, dropped, onAir, state);
     }
 
     /** Leaves out the canary, which goes at the end of the message so that older nodes can ignore it. */
     public Writer write(Writer out) {
-        return out.bool(fed).varint(loadPercent).varint(frameAgeMs).varint(dropped);
+        return out.bool(fed)
+                .varint(loadPercent)
+                .varint(frameAgeMs)
+                .varint(dropped)
+                .varint(onAir);
     }
 
     public static Vitals read(Reader in) {
-        return new Vitals(in.bool(), in.count(), in.count(), in.varint(), CanaryState.NONE);
+        return new Vitals(in.bool(), in.count(), in.count(), in.varint(), in.count(), CanaryState.NONE);
     }
 }

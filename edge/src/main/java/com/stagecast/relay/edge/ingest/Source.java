@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.ingest;
 
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
@@ -25,6 +26,7 @@ public final class Source implements Session, SpeakerEvents {
     private final RtpStream stream = new RtpStream();
     private final List<Runnable> cleanups = new ArrayList<>();
     private @Nullable Consumer<Source> ready;
+    private boolean onAir;
     private boolean ended;
 
     record Owner(long room, String participant, Client client) {}
@@ -76,6 +78,7 @@ public final class Source implements Session, SpeakerEvents {
 
     @Override
     public void onFloor(long grant) {
+        setOnAir(grant != 0 && !ended);
         owner.client().onChanged();
     }
 
@@ -103,8 +106,17 @@ public final class Source implements Session, SpeakerEvents {
             ended = true;
             ready = null;
             speaker.close();
+            setOnAir(false);
             cleanups.forEach(Runnable::run);
             owner.client().onEnded(reason, retryMs);
+        }
+    }
+
+    /** A drain looks at this gauge, since the node's end would silence the room. */
+    private void setOnAir(boolean now) {
+        if (now != onAir) {
+            onAir = now;
+            env.counters().get(Vitals.ON_AIR_GAUGE).add(now ? 1 : -1);
         }
     }
 

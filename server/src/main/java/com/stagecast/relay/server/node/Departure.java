@@ -2,6 +2,7 @@ package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 
@@ -17,9 +18,11 @@ final class Departure {
 
     private final String name;
     private final long startedMs;
+    private final Counter onAir;
     private long inheritedDeadlineMs = UNKNOWN;
 
-    Departure(String name, long startedMs) {
+    Departure(String name, long startedMs, Counter onAir) {
+        this.onAir = onAir;
         this.startedMs = startedMs;
         this.name = name;
     }
@@ -42,6 +45,8 @@ final class Departure {
         return self.drainByMs() > startedMs
                 && self.drainByMs() != inheritedDeadlineMs
                 && wallMs >= self.drainByMs() + GOODBYES_MS
+                // A speaker may have come in, or been given the floor, after the drain was accepted.
+                && onAir.value() == 0
                 // With no other broker to take its slot, leaving would cost a lane.
                 && catalog.slots().stream().noneMatch(slot -> slot.broker().equals(name));
     }

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.HttpServer;
@@ -126,14 +127,15 @@ public final class RunningNode implements AutoCloseable {
             }
             switch (role) {
                 case BROKER ->
-                    watchDrain(loop, run(role, loop, Broker::new).machine().catalog());
+                    watchDrain(
+                            role, loop, run(role, loop, Broker::new).machine().catalog());
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
                     warmUp(loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
-                    watchDrain(loop, voice.machine().mesh().catalog());
+                    watchDrain(role, loop, voice.machine().mesh().catalog());
                     serveEdges(loop, voice);
                     startCanary(voice);
                 }
@@ -145,11 +147,14 @@ public final class RunningNode implements AutoCloseable {
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
     }
 
-    private void watchDrain(MachineLoop loop, Catalog catalog) {
-        if (!Departure.isPossibleFor(config.node())) {
+    /** A voice server that is a broker too watches on its voice thread, where the edge counts its speakers. */
+    private void watchDrain(Role role, MachineLoop loop, Catalog catalog) {
+        if (!Departure.isPossibleFor(config.node())
+                || (role == Role.BROKER && config.node().has(Role.VOICE))) {
             return;
         }
-        Departure departure = new Departure(config.name(), loop.wallMs());
+        Counter onAir = loop.counters().get(Vitals.ON_AIR_GAUGE);
+        Departure departure = new Departure(config.name(), loop.wallMs(), onAir);
         Runnable look = () -> {
             if (departure.isDue(catalog, loop.wallMs())) {
                 drained.complete(null);

@@ -6,6 +6,8 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -17,7 +19,8 @@ class DepartureTest {
     private static final long AFTER_MS = DEADLINE_MS + 1000;
 
     private final Catalog catalog = new Catalog(List.of(node(0, Role.BROKER)));
-    private final Departure departure = new Departure("self", STARTED_MS);
+    private final Counter onAir = new Counters().get("on_air");
+    private final Departure departure = new Departure("self", STARTED_MS, onAir);
 
     @Test
     void isDueWithinASecondOfTheDeadlineAndNotBefore() {
@@ -63,6 +66,17 @@ class DepartureTest {
         assertThat(departure.isDue(catalog, AFTER_MS)).isFalse();
 
         catalog.append(new Slot(1, Lane.A, "spare", 4, "self"));
+        assertThat(departure.isDue(catalog, AFTER_MS)).isTrue();
+    }
+
+    @Test
+    void waitsUntilNoSpeakerIsOnAirThroughIt() {
+        see(0);
+        see(DEADLINE_MS);
+        onAir.set(1);
+        assertThat(departure.isDue(catalog, AFTER_MS)).isFalse();
+
+        onAir.set(0);
         assertThat(departure.isDue(catalog, AFTER_MS)).isTrue();
     }
 

@@ -130,7 +130,7 @@ class RunningNodeTest {
                 .containsPattern("stagecast_canary_frames_total\\{.*role=\"voice\".*} [1-9]")
                 .containsPattern("stagecast_udp_received_total\\{.*role=\"canary\".*} [1-9]");
 
-        admin(new Write.Drain(Write.Target.NODE, "one", 1));
+        admin(new Write.Drain(Write.Target.NODE, "one", 1, true));
         await(() -> canary() == CanaryState.DEAF);
     }
 

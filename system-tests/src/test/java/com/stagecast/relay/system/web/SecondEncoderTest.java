@@ -2,6 +2,7 @@ package com.stagecast.relay.system.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
@@ -37,6 +38,22 @@ class SecondEncoderTest {
         show.run(2000);
 
         assertThat(show.gapMs()).isLessThan(500);
+    }
+
+    @Test
+    void aDrainIsRefusedWhileTheEncoderOnItsNodeHasTheFloor() throws Exception {
+        Show show = new Show(1);
+        Node node = show.cluster.nodes(Role.VOICE).get(1).node();
+        Write.Drain drain = new Write.Drain(Write.Target.NODE, node.name(), 1000);
+        encoder(show, node, 1);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        show.run(1000);
+        assertThat(show.cluster.call(drain)).asString().contains("CONFLICT", "comes in through " + node.name());
+
+        show.session.close();
+        encoder(show, show.cluster.nodes(Role.VOICE).get(2).node(), 2);
+        show.run(1000);
+        assertThat(show.cluster.call(drain)).isInstanceOf(Answer.Ok.class);
     }
 
     private static SimProcess encoder(Show show, Node node, int ssrc) {

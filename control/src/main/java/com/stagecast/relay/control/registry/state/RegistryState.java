@@ -36,6 +36,7 @@ public final class RegistryState implements ReplicatedState {
     private final RoomRules rooms;
     private final SlotRules slots;
     private final ClusterRules cluster;
+    private long lastWithdrawal;
 
     /** Hears of commands as this member applies them, whoever proposed them. */
     public interface Observer {
@@ -84,6 +85,11 @@ public final class RegistryState implements ReplicatedState {
     /** Whether a write under this request id would only get an earlier answer again. */
     public boolean hasAnswered(UUID requestId) {
         return recentWrites.has(requestId);
+    }
+
+    /** A catalog version that has every write so far that {@linkplain Write#withdraws withdraws} nodes. */
+    public long lastWithdrawal() {
+        return lastWithdrawal;
     }
 
     @Override
@@ -140,13 +146,19 @@ public final class RegistryState implements ReplicatedState {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
         placement.recount();
+        lastWithdrawal = catalog.version();
         observer.onApplied();
     }
 
     private void apply(Command command) {
         switch (command) {
             case Command.Mark(long nonce) -> observer.onMark(nonce);
-            case Command.Call call -> observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call)));
+            case Command.Call call -> {
+                observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call)));
+                if (call.write().withdraws()) {
+                    lastWithdrawal = catalog.version();
+                }
+            }
             case Command.Seed(List<Entry> entries) -> {
                 if (catalog.version() == 0) {
                     feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster

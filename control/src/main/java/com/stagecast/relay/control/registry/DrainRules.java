@@ -1,0 +1,133 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.uplink.CellRecords.Server;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Refuses to take voice servers out of service while the show cannot do without them. This is judged before the log,
+ * since it rests on what the cells say, and since a write that is in the log must apply alike on every build.
+ */
+final class DrainRules {
+    private static final String FORCE = ", or force the drain (--force, or \"force\": true)";
+
+    private final Catalog catalog;
+    private final Map<String, Server> reports = new HashMap<>();
+
+    /** A server that its own cell did not report counts as not working. */
+    DrainRules(Catalog catalog, Map<String, List<Server>> serversByCell) {
+        this.catalog = catalog;
+        serversByCell.forEach((cell, servers) -> servers.forEach(server -> {
+            Node node = catalog.node(server.name());
+            if (node != null && node.cell().equals(cell)) {
+                reports.put(server.name(), server);
+            }
+        }));
+    }
+
+    /** The voice servers that a write would newly take out of service. */
+    static List<Node> targets(Catalog catalog, Write<?> write) {
+        return switch (write) {
+            case Write.Drain w -> targets(catalog, w.target(), w.name());
+            case Write.RemoveNode w -> targets(catalog, Write.Target.NODE, w.name());
+            case Write.RemoveCell w -> targets(catalog, Write.Target.CELL, w.name());
+            default -> List.of();
+        };
+    }
+
+    /** A room's listeners move to its new cells at once, so one of those must be open to them. */
+    static void checkAssignment(Catalog catalog, Write.AssignCells write) {
+        if (!write.cells().isEmpty() && write.cells().stream().allMatch(cell -> isDrained(catalog, cell))) {
+            throw conflict("every cell that room \"" + write.room() + "\" would have is drained. Undrain one first");
+        }
+    }
+
+    /** Throws {@link RefusedException}. */
+    void check(Write<?> write) {
+        List<Node> targets = targets(catalog, write);
+        for (Node node : targets) {
+            if (reports.containsKey(node.name())
+                    && reports.get(node.name()).vitals().onAir() > 0) {
+                throw conflict("a speaker who has the floor comes in through " + node.name()
+                        + ", by WHIP, RTP or a WebSocket. Move that speaker to another node first" + FORCE);
+            }
+        }
+        List<Node> leaving =
+                targets.stream().filter(node -> isOpen(catalog, node)).toList();
+        if (leaving.isEmpty()) {
+            return;
+        }
+        List<Node> remaining = catalog.nodes(Role.VOICE).stream()
+                .filter(node -> isOpen(catalog, node) && works(node) && !leaving.contains(node))
+                .toList();
+        if (remaining.isEmpty()) {
+            throw conflict("no other voice server is known to work and take listeners, so all would be cut off."
+                    + " Undrain, repair or add one first" + FORCE);
+        }
+        checkRooms(leaving.getFirst().cell(), remaining);
+        checkSeats(leaving, remaining);
+    }
+
+    private void checkRooms(String cell, List<Node> remaining) {
+        Set<String> open = remaining.stream().map(Node::cell).collect(Collectors.toSet());
+        if (open.contains(cell)) {
+            return;
+        }
+        for (Room room : catalog.rooms().values()) {
+            if (room.allows(cell) && open.stream().noneMatch(room::allows)) {
+                throw conflict("room \"" + room.name() + "\" has no other cell that works and takes listeners."
+                        + " Assign it one first" + FORCE);
+            }
+        }
+    }
+
+    private void checkSeats(List<Node> leaving, List<Node> remaining) {
+        long listeners = reports.values().stream().mapToLong(Server::listeners).sum();
+        long seats = remaining.stream().mapToLong(Node::seats).sum();
+        boolean anyMoves =
+                leaving.stream().map(node -> reports.get(node.name())).anyMatch(r -> r != null && r.listeners() > 0);
+        if (anyMoves && listeners > seats) {
+            throw conflict("the voice servers that would remain have " + seats + " seats for " + listeners
+                    + " listeners. Undrain, repair or add some first" + FORCE);
+        }
+    }
+
+    private boolean works(Node node) {
+        Server report = reports.get(node.name());
+        return report != null && report.vitals().fed();
+    }
+
+    private static List<Node> targets(Catalog catalog, Write.Target target, String name) {
+        if (target == Write.Target.CELL) {
+            Cell cell = catalog.cell(name);
+            return cell == null || cell.drainByMs() != 0 ? List.of() : catalog.nodes(Role.VOICE, name);
+        }
+        Node node = catalog.node(name);
+        return node != null && node.has(Role.VOICE) && node.drainByMs() == 0 ? List.of(node) : List.of();
+    }
+
+    private static boolean isDrained(Catalog catalog, String cell) {
+        List<Node> servers = catalog.nodes(Role.VOICE, cell);
+        return !servers.isEmpty() && servers.stream().noneMatch(server -> isOpen(catalog, server));
+    }
+
+    private static boolean isOpen(Catalog catalog, Node server) {
+        Cell cell = catalog.cell(server.cell());
+        return server.drainByMs() == 0 && cell != null && cell.drainByMs() == 0;
+    }
+
+    private static RefusedException conflict(String message) {
+        return new RefusedException(Problem.CONFLICT, message);
+    }
+}

@@ -1,0 +1,141 @@
+package com.stagecast.relay.system.cells;
+
+import static com.stagecast.relay.system.cells.Show.ROOM;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No drain, removal or assignment leaves listeners with nowhere to go, unless it is forced. */
+class DrainRefusalTest {
+    private static final String ONE = "cell-1";
+    private static final String TWO = "cell-2";
+
+    private final Show show = new Show(Scale.of(2, 2, 20), 1);
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOICE", "BRIDGE"})
+    void keepsTheLastCellThatWorks(Role lostInTheOther) {
+        List<Fan> fans = show.seat(5, ONE);
+        show.nodes(lostInTheOther, TWO).forEach(show.cluster.fleet()::kill);
+        show.runFor(8 * SECOND);
+
+        assertRefused(drainOf(ONE), "no other voice server", fans);
+        show.cluster.ok(drainOf(TWO));
+        show.cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 1000, true));
+    }
+
+    @Test
+    void keepsARoomsOnlyCellAndThatCellsLastServer() {
+        show.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE)));
+        List<Fan> fans = show.seat(5, ONE);
+        List<Node> servers = show.nodes(Role.VOICE, ONE);
+
+        assertRefused(drainOf(ONE), ROOM, fans);
+        show.cluster.ok(drainOf(servers.getFirst()));
+        assertRefused(drainOf(servers.getLast()), ROOM, fans);
+    }
+
+    @Test
+    void keepsTheLastOfServersThatAreDrainedInTurn() {
+        List<Fan> fans = show.seat(5, ONE);
+        List<Node> servers =
+                show.cluster.nodes(Role.VOICE).stream().map(SimNode::node).toList();
+        servers.subList(1, servers.size()).forEach(server -> show.cluster.ok(drainOf(server)));
+
+        assertRefused(drainOf(servers.getFirst()), "no other voice server", fans);
+        assertRefused(new Write.RemoveNode(servers.getFirst().name()), "no other voice server", fans);
+        assertRefused(new Write.RemoveCell(ONE), "no other voice server", fans);
+    }
+
+    @Test
+    void keepsEnoughSeatsForEverybody() {
+        List<Fan> fans = new ArrayList<>(show.seat(24, ONE));
+        fans.addAll(show.seat(24, TWO));
+
+        assertRefused(drainOf(ONE), "40 seats for 48 listeners", fans);
+    }
+
+    @Test
+    void assignsNoRoomToDrainedCellsAlone() {
+        List<Fan> fans = show.seat(5, ONE);
+        show.cluster.ok(drainOf(TWO));
+
+        assertRefused(new Write.AssignCells(ROOM, List.of(TWO)), "is drained", fans);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refusesOneOfTwoDrainsThatReachTheRegistryTogether(int secondMember) {
+        List<Answer<Write.Change>> answers = new ArrayList<>();
+        send(0, drainOf(ONE), answers);
+        send(secondMember, drainOf(TWO), answers);
+        show.runFor(2 * SECOND);
+
+        assertThat(answers).hasSize(2).filteredOn(Answer.Ok.class::isInstance).hasSize(1);
+        assertThat(answers).asString().contains("CONFLICT");
+        show.seat(5, "");
+    }
+
+    @Test
+    void takesDrainsTogetherThatLeaveAServer() {
+        List<Answer<Write.Change>> answers = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            send(i, drainOf(show.cluster.nodes(Role.VOICE).get(i).node()), answers);
+        }
+        show.runFor(SECOND);
+
+        assertThat(answers).hasSize(3).allMatch(Answer.Ok.class::isInstance);
+    }
+
+    @Test
+    void answersARetriedDrainAsAtFirstThoughItsCellIsNowTheLast() {
+        List<Answer<Write.Change>> answers = new ArrayList<>();
+        show.cluster.call("once", drainOf(ONE), answers::add);
+        show.runFor(SECOND);
+        show.cluster.ok(new Write.CancelDrain(Write.Target.CELL, ONE));
+        show.cluster.ok(drainOf(TWO));
+
+        show.cluster.call("once", drainOf(ONE), answers::add);
+        show.runFor(SECOND);
+
+        assertThat(answers.getFirst()).isInstanceOf(Answer.Ok.class);
+        assertThat(answers).containsExactly(answers.getFirst(), answers.getFirst());
+    }
+
+    private void send(int member, Write.Drain drain, List<Answer<Write.Change>> answers) {
+        SimNode node = show.cluster.nodes(Role.REGISTRY).get(member);
+        node.process().post(() -> node.machine(Operations.class).call("", drain, answers::add));
+    }
+
+    private void assertRefused(Write<?> write, String why, List<Fan> fans) {
+        assertThat(show.cluster.call(write)).isInstanceOfSatisfying(Answer.Failed.class, failed -> {
+            assertThat(failed.problem()).isEqualTo(Problem.CONFLICT);
+            assertThat(failed.message()).contains(why);
+        });
+        show.runFor(2 * SECOND);
+        assertThat(fans).allMatch(Fan::hears);
+    }
+
+    private static Write.Drain drainOf(String cell) {
+        return new Write.Drain(Write.Target.CELL, cell, 1000);
+    }
+
+    private static Write.Drain drainOf(Node server) {
+        return new Write.Drain(Write.Target.NODE, server.name(), 1000);
+    }
+}
