@@ -145,7 +145,7 @@ final class Calls {
             return false;
         }
         try {
-            new DrainRules(state.catalog(), open.servers).check(call.write());
+            new DrainRules(state.catalog(), voters, open.servers).check(call.write());
             open.judgedAtVersion = state.catalog().version();
             open.offerAtNs = 0;
             return false;

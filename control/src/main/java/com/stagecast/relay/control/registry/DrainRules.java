@@ -23,10 +23,15 @@ final class DrainRules {
     private static final String FORCE = ", or force the drain (--force, or \"force\": true)";
 
     private final Catalog catalog;
+    private final Set<String> bridged;
     private final Map<String, Server> reports = new HashMap<>();
 
     /** A server that its own cell did not report counts as not working. */
-    DrainRules(Catalog catalog, Map<String, List<Server>> serversByCell) {
+    DrainRules(Catalog catalog, Voters voters, Map<String, List<Server>> serversByCell) {
+        bridged = catalog.nodes(Role.BRIDGE).stream()
+                .filter(bridge -> voters.isHeard(bridge.name()))
+                .map(Node::cell)
+                .collect(Collectors.toSet());
         this.catalog = catalog;
         serversByCell.forEach((cell, servers) -> servers.forEach(server -> {
             Node node = catalog.node(server.name());
@@ -37,7 +42,7 @@ final class DrainRules {
     }
 
     /** The voice servers that a write would newly take out of service. */
-    static List<Node> targets(Catalog catalog, Write<?> write) {
+    private static List<Node> targets(Catalog catalog, Write<?> write) {
         return switch (write) {
             case Write.Drain w -> targets(catalog, w.target(), w.name());
             case Write.RemoveNode w -> targets(catalog, Write.Target.NODE, w.name());
@@ -103,9 +108,10 @@ final class DrainRules {
         }
     }
 
+    /** A server with no listeners asks for no room, so it cannot tell that its bridges are gone. */
     private boolean works(Node node) {
         Server report = reports.get(node.name());
-        return report != null && report.vitals().fed();
+        return report != null && report.vitals().fed() && bridged.contains(node.cell());
     }
 
     private static List<Node> targets(Catalog catalog, Write.Target target, String name) {

@@ -1,7 +1,7 @@
 package com.stagecast.relay.system.cells;
 
-import static com.stagecast.relay.system.cells.Show.ROOM;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
@@ -9,10 +9,10 @@ import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.system.cells.Show.Fan;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.system.cells.Show.Fan;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
