@@ -43,6 +43,7 @@ final class FanOut {
     private final Writer body = new Writer();
     private final Counter listeners;
     private final Counter deliveries;
+    private final Counter byStandby;
     private final Counter datagrams;
     private final Counter beacons;
     private final Recipients gathered = new Recipients();
@@ -56,6 +57,7 @@ final class FanOut {
         listeners = env.counters().get("listeners");
         deliveries = env.counters().get("deliveries_total");
         datagrams = env.counters().get("audio_datagrams_total");
+        byStandby = env.counters().get("standby_deliveries_total");
         skipped = env.counters().dropped("no_time_to_send");
         thinned = env.counters().dropped("network_full");
         congestion = new Congestion(env.counters(), bundling);
@@ -139,17 +141,20 @@ final class FanOut {
 
     /** Good until the next call. */
     Recipients only(RemoteSeat seat) {
+        gathered.standbys = seat.state() == Seat.State.STANDING_BY ? 1 : 0;
         return gathered.set(0, seat);
     }
 
     /** Good until the next call. */
     Recipients all(Wave wave) {
         if (wave.recipients != null) {
+            wave.recipients.standbys = wave.standbys;
             return wave.recipients;
         }
         for (int i = 0; i < wave.seats.size(); i++) {
             gathered.set(i, wave.seats.get(i));
         }
+        gathered.standbys = wave.standbys;
         return gathered;
     }
 
@@ -171,6 +176,7 @@ final class FanOut {
         stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
         recipients.send(count, env, cipher, cipher.seal(roomKey, stampUs, body));
         deliveries.add((next - from) * count);
+        byStandby.add((next - from) * recipients.standbys);
         congestion.onSent((next - from) * count);
         (next == from ? beacons : datagrams).add(count);
         return next;

@@ -15,6 +15,9 @@ final class Recipients {
     private static final int TAG_LOW = 2;
     private static final int WORDS = 3;
 
+    /** How many of them have their seat on another server. */
+    int standbys;
+
     private long[] words = new long[WORDS];
     private Address[] peers = new Address[1];
 

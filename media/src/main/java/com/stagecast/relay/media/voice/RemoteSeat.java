@@ -35,6 +35,7 @@ final class RemoteSeat extends Seat {
     Wave wave;
 
     int indexInWave;
+    boolean countedAsStandby;
 
     private final RemoteListeners server;
     private @Nullable Greeting greeting; // kept until the listener shows that it has arrived
@@ -248,6 +249,9 @@ final class RemoteSeat extends Seat {
         Wave.Kind playing = wantsRepeats ? Wave.Kind.REPEATING : Wave.Kind.PLAYING;
         audience.broadcast.place(
                 this, state() == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
+        if (wave != null) {
+            wave.recount(this);
+        }
         if (wave != before) {
             seats().audiences.wake(audience, nowNs);
         }

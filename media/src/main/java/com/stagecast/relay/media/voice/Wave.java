@@ -29,6 +29,9 @@ final class Wave {
     /** Whether its last datagram had no room for all its frames. */
     boolean overflowed;
 
+    /** How many of the seats are standbys, kept here so that sending reads no seat. */
+    int standbys;
+
     boolean queued;
     long queuedNs;
 
@@ -51,7 +54,18 @@ final class Wave {
         seat.wave = this;
         seat.indexInWave = seats.size();
         seats.add(seat);
+        recount(seat);
         refresh(seat);
+    }
+
+    /** Takes note of whether a seat stands by. */
+    void recount(RemoteSeat seat) {
+        count(seat, seat.state() == Seat.State.STANDING_BY);
+    }
+
+    private void count(RemoteSeat seat, boolean asStandby) {
+        standbys += Boolean.compare(asStandby, seat.countedAsStandby);
+        seat.countedAsStandby = asStandby;
     }
 
     /** Takes note of a seat's address. */
@@ -68,6 +82,7 @@ final class Wave {
             last.indexInWave = seat.indexInWave;
             refresh(last);
         }
+        count(seat, false);
         seat.wave = null;
     }
 }
