@@ -23,7 +23,11 @@ public final class SimProcess implements Env {
     /** How much later than asked a timer fires. It also keeps a machine that is always due from stopping time. */
     private static final long TIMER_SLACK_NS = 50_000;
 
+    /** What a real loop reads from its socket between two ticks, at most. */
+    private static final int INPUTS_PER_TURN = 256;
+
     private final World world;
+    private final Core core;
     private final Random random;
     private final Counters counters = new Counters();
     private final Queue<Runnable> backlog = new ArrayDeque<>();
@@ -35,12 +39,15 @@ public final class SimProcess implements Env {
     private long tickAtNs = Long.MAX_VALUE;
     private long workNs;
     private long workDoneNs;
+    private long datagramCostNs;
     private double load;
+    private boolean awaitsCore;
     private boolean paused;
     private boolean dead;
 
     SimProcess(World world, Address address, Random random) {
         this.world = world;
+        core = new Core(world);
         this.address = address;
         this.random = random;
         clockOffsetNs = random.nextLong(1000 * Timing.SECOND, 1_000_000 * Timing.SECOND);
@@ -82,11 +89,11 @@ public final class SimProcess implements Env {
 
     public void resume() {
         paused = false;
-        enter(() -> {
-            while (!backlog.isEmpty()) {
-                backlog.remove().run();
-            }
-        });
+        if (datagramCostNs > 0) {
+            awaitCore();
+        } else {
+            enter(() -> runBacklog(Integer.MAX_VALUE));
+        }
     }
 
     /** Pauses for a while as a suspended device does: the monotonic clock stops too. */
@@ -102,9 +109,14 @@ public final class SimProcess implements Env {
         wallOffsetMs += byMs;
     }
 
-    /** Sets what {@link #load()} reports. Work takes no virtual time. */
+    /** Sets what {@link #load()} reports at least. */
     public void setLoad(double share) {
         load = share;
+    }
+
+    /** Makes each datagram that it sends or receives take time, in which its other input waits. Other work takes none. */
+    public void setDatagramCostNs(long costNs) {
+        datagramCostNs = costNs;
     }
 
     /** Gives it one worker, which takes this long over each piece of work that is offloaded. */
@@ -114,7 +126,7 @@ public final class SimProcess implements Env {
 
     @Override
     public long nowNs() {
-        return clockOffsetNs + world.nowNs() + world.nowNs() / 1000 * driftPpm / 1000;
+        return clockOffsetNs + world.nowNs() + core.aheadNs() + world.nowNs() / 1000 * driftPpm / 1000;
     }
 
     @Override
@@ -132,8 +144,18 @@ public final class SimProcess implements Env {
         if (length > Datagram.MAX_BYTES) {
             throw new AssertionError("a datagram of " + length + " bytes would be fragmented");
         }
+        byte[] copy = Arrays.copyOf(datagram, length);
+        if (datagramCostNs > 0) {
+            core.spend(datagramCostNs);
+            world.after(core.aheadNs(), () -> transmit(to, copy));
+        } else {
+            transmit(to, copy);
+        }
+    }
+
+    private void transmit(Address to, byte[] datagram) {
         if (!dead) {
-            world.send(address, to, Arrays.copyOf(datagram, length));
+            world.send(address, to, datagram);
         }
     }
 
@@ -154,7 +176,7 @@ public final class SimProcess implements Env {
 
     @Override
     public double load() {
-        return load;
+        return Math.max(load, core.load());
     }
 
     @Override
@@ -165,7 +187,10 @@ public final class SimProcess implements Env {
     void receive(Address from, byte[] datagram) {
         Machine receiver = machine;
         if (receiver != null && backlog.size() < SOCKET_BUFFER_DATAGRAMS) {
-            enter(() -> receiver.onDatagram(from, new Reader(datagram.clone())));
+            enter(() -> {
+                core.spend(datagramCostNs);
+                receiver.onDatagram(from, new Reader(datagram.clone()));
+            });
         }
     }
 
@@ -175,11 +200,43 @@ public final class SimProcess implements Env {
         }
         if (paused) {
             backlog.add(input);
-            return;
+        } else if (awaitsCore || core.aheadNs() > 0) {
+            backlog.add(input);
+            awaitCore();
+        } else {
+            input.run();
+            tick();
         }
-        input.run();
+    }
+
+    private void awaitCore() {
+        if (!awaitsCore) {
+            awaitsCore = true;
+            world.after(core.aheadNs(), this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        awaitsCore = false;
+        if (!paused && !dead) {
+            runBacklog(INPUTS_PER_TURN);
+            tick();
+            if (!backlog.isEmpty()) {
+                awaitCore();
+            }
+        }
+    }
+
+    private void runBacklog(int most) {
+        for (int i = 0; i < most && !backlog.isEmpty(); i++) {
+            backlog.remove().run();
+        }
+    }
+
+    private void tick() {
         if (machine != null && !dead) {
-            long waitNs = Math.min(Math.max(machine.onTick(), nowNs()) - nowNs(), Timing.SECOND) + TIMER_SLACK_NS;
+            long waitNs = Math.min(Math.max(machine.onTick(), nowNs()) - nowNs(), Timing.SECOND)
+                    + Math.max(TIMER_SLACK_NS, core.aheadNs());
             long atNs = world.nowNs() + waitNs;
             if (atNs + TIMER_SLACK_NS < tickAtNs) {
                 tickAtNs = atNs;

@@ -42,7 +42,7 @@ final class Admission {
         Tally tally = evidence.tally;
         List<Event> reliefs = evidence.scenario.events().stream()
                 .filter(event -> event.atNs() > overload.atNs())
-                .filter(event -> event.action() instanceof Event.Leave || event.action() instanceof Event.AddCell)
+                .filter(Event::isRelief)
                 .toList();
         // With nobody leaving, it is the rate of joins that is too much, and that ends with the arrivals.
         Event last = reliefs.isEmpty() ? overload : reliefs.getLast();

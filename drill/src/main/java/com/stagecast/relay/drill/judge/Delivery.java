@@ -11,6 +11,8 @@ import com.stagecast.relay.protocol.wire.Timing;
 /** Judges how much arrived, how soon, and at what cost. */
 final class Delivery {
     private static final String CROSSINGS = "broker.frames_sent_total";
+    private static final String SENT = "voice.deliveries_total";
+    private static final String SENT_BY_STANDBYS = "voice.standby_deliveries_total";
 
     private final Evidence evidence;
     private final Tally tally;
@@ -56,6 +58,7 @@ final class Delivery {
         long missed =
                 tally.cells.values().stream().mapToLong(cell -> cell.missed).sum();
         ratio(Key.DELIVERED, played, played + missed);
+        ratio(Key.DELIVERED_UNDER_OVERLOAD, tally.get(Sum.OVERLOAD_PLAYED), tally.get(Sum.OVERLOAD_OWED));
         long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
         ratio(Key.DELIVERED_OF_LINK_ALLOWS, tally.get(Sum.LOSSY_PLAYED), lossyOwed - tally.get(Sum.LOSSY_LOST_BY_LINK));
     }
@@ -67,6 +70,10 @@ final class Delivery {
         long datagrams =
                 tally.cells.values().stream().mapToLong(CellTally::datagrams).sum();
         ratio(Key.FRAMES_PER_DATAGRAM, deliveries, datagrams);
+        ratio(
+                Key.STANDBY_SHARE,
+                evidence.counters.getOrDefault(SENT_BY_STANDBYS, 0L),
+                evidence.counters.getOrDefault(SENT, 0L));
         if (evidence.counters.containsKey(CROSSINGS)) {
             ratio(Key.CROSSINGS_PER_FRAME_PER_CELL, evidence.counters.get(CROSSINGS), framesWantedByCells());
         }

@@ -23,8 +23,13 @@ final class Limits {
     private static final double LEAST_LOAD = 0.98;
 
     /** A limit on one of these is meant to bite, so a run that gave it nothing to measure proves nothing. */
-    private static final Set<Key> NEED_MEASURING =
-            Set.of(Key.GAP_MS, Key.LATENCY_P99_MS, Key.DELIVERED, Key.DELIVERED_WORST_LISTENER);
+    private static final Set<Key> NEED_MEASURING = Set.of(
+            Key.GAP_MS,
+            Key.SETTLED_GAP_MS,
+            Key.DELIVERED_UNDER_OVERLOAD,
+            Key.LATENCY_P99_MS,
+            Key.DELIVERED,
+            Key.DELIVERED_WORST_LISTENER);
 
     private final Evidence evidence;
     private final List<String> broken = new ArrayList<>();

@@ -15,7 +15,7 @@ import java.util.Map;
  * @param values a key is absent if nothing in the run measured it
  * @param witnesses for a key, who saw its worst value or its first violations, when, and near which fault
  * @param details further numbers, on which no limit can be set
- * @param counters the relay's own, summed over its nodes; they explain results and decide none
+ * @param counters the relay's own, summed over its nodes; they explain results, and give only costs
  */
 public record Report(
         Scenario scenario,
@@ -65,7 +65,7 @@ public record Report(
         }
         // A share is told by its nines, and is rounded down so that a loss never shows as none.
         boolean nines = value > 0.99 && value < 1;
-        int decimals = value >= 1000 ? 0 : value >= 10 ? 1 : nines ? 6 : 3;
+        int decimals = value >= 1000 ? 0 : value >= 10 ? 1 : nines || value < 0.01 ? 6 : 3;
         return BigDecimal.valueOf(value)
                 .setScale(decimals, nines ? RoundingMode.DOWN : RoundingMode.HALF_UP)
                 .stripTrailingZeros()

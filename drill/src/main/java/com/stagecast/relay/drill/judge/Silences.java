@@ -5,6 +5,7 @@ import com.stagecast.relay.drill.record.CellTally;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.record.Period;
+import com.stagecast.relay.drill.record.Situation;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.record.Wait;
 import com.stagecast.relay.drill.scenario.Key;
@@ -35,6 +36,11 @@ final class Silences {
     Silences(Evidence evidence) {
         this.evidence = evidence;
         tally = evidence.tally;
+        for (int fault = 0; fault < evidence.scenario.faults().size(); fault++) {
+            ofIncident(Incident.idOfFault(fault)).measure(Key.CONCEALED_MS, 0, 0, "");
+        }
+        tally.byFault.forEach(
+                (fault, worst) -> ofIncident(Incident.idOfFault(fault)).add(worst));
         for (Wait wait : tally.waits.all()) {
             long owedNs = wait.inFull() ? wait.speechNs() : evidence.owedNs(wait.room(), wait.fromNs(), wait.toNs());
             if (wait.kind() == Wait.Kind.GAP) {
@@ -54,18 +60,21 @@ final class Silences {
         return byIncident.computeIfAbsent(id, _ -> new Tally());
     }
 
+    /** The frames that were missed in a period go with the longest of the gaps that they count in. */
     private void judge(Period period) {
-        if (period.cleanGap != null) {
-            judge(period.cleanGap, period.missedInFaults, "");
-        }
-        if (period.lossyGap != null) {
-            judge(period.lossyGap, 0, "");
+        long missedInFaults = period.missedInFaults;
+        for (Period.Gap gap : period.gaps()) {
+            long bySettled = gap.situation() == Situation.SETTLED ? period.missedBySettled : 0;
+            judge(gap, gap.cleanLink() ? missedInFaults : 0, bySettled, "");
+            missedInFaults = gap.cleanLink() ? 0 : missedInFaults;
         }
     }
 
-    private void judge(Period.Gap gap, long missedInFaults, String until) {
-        String what = "%s%s heard nothing from %.3f s%s"
-                .formatted(gap.who(), gap.cleanLink() ? "" : " (lossy link)", gap.fromNs() / 1e9, until);
+    private void judge(Period.Gap gap, long missedInFaults, long missedBySettled, String until) {
+        String own =
+                gap.ownLinkNs() == 0 ? "" : ", of which %.0f ms were its own link's".formatted(gap.ownLinkNs() / 1e6);
+        String what = "%s%s heard nothing from %.3f s%s%s"
+                .formatted(gap.who(), gap.cleanLink() ? "" : " (lossy link)", gap.fromNs() / 1e9, until, own);
         String cell = gap.who().cell();
         Optional<Incident> failure = evidence.failureOf(cell, gap.heardUpToNs(), gap.toNs());
         if (failure.isPresent()) {
@@ -80,6 +89,7 @@ final class Silences {
         }
         Optional<String> near = evidence.near(gap.fromNs(), gap.toNs()).map(Incident::id);
         measure(Key.GAP_MS, gapMs, gap.toNs(), what, cell, near);
+        partsOf(gap.situation()).forEach(key -> tally.measure(key, gapMs, gap.toNs(), what));
         for (Incident incident : evidence.incidents) {
             if (incident.noControl() && incident.overlaps(gap.fromNs(), gap.toNs())) {
                 tally.measure(Key.GAP_MS_WITH_NO_CONTROL, gapMs, gap.toNs(), what);
@@ -88,11 +98,26 @@ final class Silences {
                 tally.measure(Key.ROLLING_RESTART_GAP_MS, gapMs, gap.toNs(), what);
             }
         }
-        if (missedInFaults > 0) {
-            String losers =
-                    "listeners in " + cell + " missed " + missedInFaults + " frames; the longest gap then: " + what;
-            tally.count(Key.FRAMES_LOST_IN_FAULTS, missedInFaults, gap.toNs(), losers);
-            near.ifPresent(id -> ofIncident(id).count(Key.FRAMES_LOST_IN_FAULTS, missedInFaults, gap.toNs(), losers));
+        countMissed(Key.FRAMES_LOST_IN_FAULTS, missedInFaults, gap, what, near);
+        countMissed(Key.SETTLED_FRAMES_LOST, missedBySettled, gap, what, near);
+    }
+
+    /** The parts of {@code gap_ms} in which a gap counts. */
+    private static List<Key> partsOf(Situation situation) {
+        return switch (situation) {
+            case SETTLED -> List.of(Key.ORDINARY_GAP_MS, Key.SETTLED_GAP_MS);
+            case ORDINARY -> List.of(Key.ORDINARY_GAP_MS);
+            case AFTER_STALL -> List.of(Key.AFTER_STALL_GAP_MS);
+            case SECOND_LOSS -> List.of(Key.SECOND_LOSS_GAP_MS);
+        };
+    }
+
+    private void countMissed(Key key, long frames, Period.Gap gap, String what, Optional<String> incident) {
+        if (frames > 0) {
+            String losers = "listeners in %s missed %d frames; the longest gap then: %s"
+                    .formatted(gap.who().cell(), frames, what);
+            tally.count(key, frames, gap.toNs(), losers);
+            incident.ifPresent(id -> ofIncident(id).count(key, frames, gap.toNs(), losers));
         }
     }
 
@@ -115,8 +140,20 @@ final class Silences {
         } else {
             tally.add(Tally.Sum.LOSSY_MISSED, missed * wait.listeners());
         }
-        Period.Gap gap = new Period.Gap(owedNs, wait.fromNs(), wait.fromNs(), wait.toNs(), wait.who(), clean);
-        judge(gap, clean ? inFaults * wait.listeners() : 0, " to its end");
+        Optional<String> near =
+                evidence.near(wait.fromNs(), wait.fromNs() + Timing.MAX_AGE_NS).map(Incident::id);
+        measure(
+                Key.CONCEALED_MS,
+                overdueNs / 1e6,
+                wait.toNs(),
+                wait.who() + " never resumed",
+                wait.who().cell(),
+                near);
+        tally.measure(Key.GAP_MS_AS_HEARD, owedNs / 1e6, wait.toNs(), wait.who());
+        Period.Gap gap = new Period.Gap(
+                owedNs, 0, wait.fromNs(), wait.fromNs(), wait.toNs(), wait.who(), wait.situation(), clean);
+        long bySettled = wait.situation() == Situation.SETTLED ? frames * wait.listeners() : 0;
+        judge(gap, clean ? inFaults * wait.listeners() : 0, bySettled, " to its end");
     }
 
     private void judgeFirstWait(Wait wait, long waitedNs) {

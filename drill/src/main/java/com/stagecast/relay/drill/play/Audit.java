@@ -58,6 +58,8 @@ final class Audit {
         private volatile long departedNs = Long.MAX_VALUE;
         private volatile boolean acknowledged;
         private volatile boolean troubled;
+        private volatile boolean listened;
+        private volatile long toldNs;
 
         private Subject(String room, String participant) {
             this.room = room;
@@ -65,7 +67,9 @@ final class Audit {
             listing = new Listing(participant + " in " + room, stage.programme, stage.tally);
         }
 
-        void onSeating(@Nullable Seating now, boolean hasOwnTroubles) {
+        void onSeating(@Nullable Seating now, boolean hasOwnTroubles, boolean hasListened) {
+            listened = hasListened;
+            toldNs = stage.nowNs();
             troubled = hasOwnTroubles;
             seating = departedNs == Long.MAX_VALUE ? now : null; // one whose room is ending may still get its seat
             if (now != null && !acknowledged) {
@@ -101,7 +105,8 @@ final class Audit {
 
         private void read() {
             Seating told = seating;
-            if (told == null) {
+            // A seat ends with its server, and an SDK that is still joining does not report that.
+            if (told == null || (!listened && stage.programme.faultyNs(toldNs, stage.nowNs()) > 0)) {
                 doubtful.remove(this);
                 listing.onUnseated();
                 return;

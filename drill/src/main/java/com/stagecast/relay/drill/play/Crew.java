@@ -5,6 +5,7 @@ import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.drill.rig.Shard;
+import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Link;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -60,7 +61,8 @@ final class Crew {
                 link.rttMs().millisAsNs(random),
                 link.jitterMs().millisAsNs(random),
                 link.loss(),
-                link.burstPackets().next(random),
+                link.burstPackets(random),
+                link.bursts() == Bursts.TIME,
                 link.reorder(),
                 link.duplicate(),
                 link.stallEveryS().secondsAsNs(random),

@@ -79,6 +79,10 @@ final class Crowd {
                         place -> place.move(index, to.get(place.number % to.size())));
             }
             case Event.AddCell _ -> addCell(index, event);
+            case Event.Throttle(double bytesPerSecond, long queueMs) -> {
+                note(index, event, "the network is throttled");
+                stage.rig.throttle(bytesPerSecond, queueMs, event.overNs());
+            }
         }
     }
 

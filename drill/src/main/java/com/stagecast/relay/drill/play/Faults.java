@@ -41,7 +41,7 @@ final class Faults {
         List<TimedFault> faults = stage.scenario.faults();
         for (int i = 0; i < faults.size(); i++) {
             TimedFault timed = faults.get(i);
-            String id = "fault " + (i + 1);
+            String id = Incident.idOfFault(i);
             boolean afterAck = timed.justAfterAck() && stage.rig.share().directs();
             stage.at(timed.atNs(), afterAck ? () -> probe.write(() -> fire(id, timed)) : () -> fire(id, timed));
         }

@@ -32,7 +32,6 @@ final class Visit implements ListenerEvents {
     private final String participant;
     private final String preferredCell;
     private final Ear ear;
-    private final Playout playout = new Playout();
     private final long startNs;
 
     private @Nullable Phone phone;
@@ -51,7 +50,8 @@ final class Visit implements ListenerEvents {
     /** Whether its own link or device gives it reason to change servers, and to hear less than others. */
     private boolean troubled;
 
-    private boolean changedCell;
+    /** Whether its SDK has said that audio reaches it. Until then it reports no loss of its server either. */
+    private boolean hasListened;
 
     Visit(Place place, RoomPlan room, String participant, String preferredCell, int event) {
         this.place = place;
@@ -100,7 +100,7 @@ final class Visit implements ListenerEvents {
             phone.device.freeze(forNs);
             phone.onStall(stage.rig.nowNs(), stage.rig.nowNs() + forNs);
             if (subject != null) {
-                subject.onSeating(null, true); // it may lose its seat, and cannot be told
+                subject.onSeating(null, true, hasListened); // it may lose its seat, and cannot be told
                 place.crew.at(stage.nowNs() + forNs, this::tellAudit);
             }
         }
@@ -131,19 +131,21 @@ final class Visit implements ListenerEvents {
         checkAnswered(nowNs);
         judging = false;
         ear.close(nowNs);
-        if (ear.hasHeard() && !troubled && !changedCell) {
-            tally.measure(Key.CONCEALED_MS, playout.concealedNs() / 1e6, nowNs, ear.who());
-            tally.measure(Key.PLAYOUT_DELAY_MS, playout.delayNs() / 1e6, nowNs, ear.who());
+        if (phone != null && ear.hasHeard() && ear.isUndisturbed()) {
+            tally.measure(Key.PLAYOUT_DELAY_MS, phone.playout.delayNs() / 1e6, nowNs, ear.who());
         }
     }
 
     @Override
     public void onFrame(Frame frame) {
         if (judging && phone != null) {
-            ear.onFrame(frame, stage.nowNs());
-            if (!troubled) {
-                playout.schedule(frame, phone.device.env().nowNs());
+            long nowNs = stage.nowNs();
+            long concealedNs = phone.playout.concealedNs();
+            phone.playout.schedule(frame, phone.device.env().nowNs());
+            if (phone.playout.concealedNs() > concealedNs) {
+                ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
+            ear.onFrame(frame, nowNs);
         }
     }
 
@@ -155,7 +157,6 @@ final class Visit implements ListenerEvents {
             if (seating != null && !seating.server().equals(now.server()) && !troubled) {
                 tally.moved(ear.who(), nowNs, false);
             }
-            changedCell |= !ear.who().cell().isEmpty() && !ear.who().cell().equals(now.cell());
             ear.onSeated(now.server(), now.cell(), nowNs);
         }
         sit(now);
@@ -168,6 +169,7 @@ final class Visit implements ListenerEvents {
             evicted = false;
         }
         reconnecting = state != ListenerState.LISTENING;
+        hasListened |= !reconnecting;
         tellAudit();
         if (!judging) {
             return;
@@ -224,7 +226,7 @@ final class Visit implements ListenerEvents {
 
     private void tellAudit() {
         if (subject != null) {
-            subject.onSeating(isListening() ? seating : null, troubled);
+            subject.onSeating(isListening() ? seating : null, troubled, hasListened);
         }
     }
 
@@ -266,7 +268,7 @@ final class Visit implements ListenerEvents {
             if (judging && phone != null) {
                 troubled = true;
                 tellAudit();
-                ear.excuses().onAddressChange();
+                ear.link().onAddressChange(stage.nowNs(), place.link.rttNs());
                 phone.changeAddress();
             }
             if (judging) {
@@ -278,6 +280,7 @@ final class Visit implements ListenerEvents {
     /** One device, and the SDK that runs on it. */
     private final class Phone implements Device.Watcher {
         final Device device;
+        final Playout playout = new Playout();
         private final ListenerMachine machine;
         private long addressLeftNs;
         private boolean counted;
@@ -311,7 +314,14 @@ final class Visit implements ListenerEvents {
         @Override
         public void onLost(boolean inbound, int type, long atNs) {
             if (inbound && type == Datagram.AUDIO) {
-                ear.excuses().onAudioDatagramLost();
+                ear.link().onAudioDatagramLost();
+            }
+        }
+
+        @Override
+        public void onBurst(long fromNs, long untilNs) {
+            if (equals(phone)) {
+                ear.link().onBurst(stage.fromRig(fromNs), stage.fromRig(untilNs));
             }
         }
 
@@ -319,7 +329,7 @@ final class Visit implements ListenerEvents {
         public void onStall(long fromNs, long untilNs) {
             troubled = true;
             tellAudit();
-            ear.excuses().onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
+            ear.link().onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
         }
 
         @Override

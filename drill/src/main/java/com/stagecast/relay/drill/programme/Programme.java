@@ -9,10 +9,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** What a scenario and its seed fix in advance. Every host and the judge work out the same one. Safe on any thread. */
 public final class Programme {
     private static final long AFTERMATH_NS = Timing.SECOND;
+
+    /** A loss that follows another by less than this may find listeners with no standby. */
+    private static final long SECOND_LOSS_WITHIN_NS = Timing.SECOND;
+
     private static final long TICK_NS = 10 * Timing.MS;
     private static final int MOST_PERIODS = 200;
 
@@ -20,6 +25,8 @@ public final class Programme {
     private final List<RoomPlan> rooms = new ArrayList<>();
     private final List<List<Venue>> venuesByGroup = new ArrayList<>();
     private final int[] faultyTicksBefore;
+    private final long[] secondLossesNs;
+    private final Overloads overloads;
     private final long periodNs;
     private final int periods;
     private int listeners;
@@ -46,6 +53,15 @@ public final class Programme {
             }
         }
         Arrays.parallelPrefix(faultyTicksBefore, Integer::sum);
+        overloads = new Overloads(scenario);
+        long[] lossesNs = scenario.faults().stream()
+                .filter(TimedFault::losesVoiceServer)
+                .mapToLong(TimedFault::atNs)
+                .toArray();
+        secondLossesNs = IntStream.range(1, lossesNs.length)
+                .filter(i -> lossesNs[i] - lossesNs[i - 1] < SECOND_LOSS_WITHIN_NS)
+                .mapToLong(i -> lossesNs[i])
+                .toArray();
     }
 
     public Scenario scenario() {
@@ -91,6 +107,31 @@ public final class Programme {
     /** How much of a stretch of time lies in a fault, or in the second after one. */
     public long faultyNs(long fromNs, long toNs) {
         return TICK_NS * Math.max(0, faultyTicksBefore[tick(toNs) + 1] - faultyTicksBefore[tick(fromNs)]);
+    }
+
+    /** The last fault that was on, or just over, in a stretch of time: its place in the scenario, or -1. */
+    public int faultNear(long fromNs, long toNs) {
+        for (int i = scenario.faults().size() - 1; i >= 0; i--) {
+            TimedFault fault = scenario.faults().get(i);
+            if (toNs >= fault.atNs() && fromNs <= fault.atNs() + fault.lastsNs() + AFTERMATH_NS) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    /** Whether a stretch of time touches the second after a loss that came on the heels of another. */
+    public boolean isSecondLoss(long fromNs, long toNs) {
+        for (long atNs : secondLossesNs) {
+            if (toNs >= atNs && fromNs <= atNs + AFTERMATH_NS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public Overloads overloads() {
+        return overloads;
     }
 
     private void markFaulty(long fromNs, long forNs) {

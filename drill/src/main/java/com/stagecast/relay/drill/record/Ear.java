@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.List;
 
 /**
  * Judges one listener's stay in one room as it happens, in constant space, from the drill's stamps and the drill's
@@ -16,12 +17,16 @@ public final class Ear {
     /** A listener that waited through this much speech outside faults, and left without any, has not just been unlucky. */
     private static final long NEVER_HEARD_NS = 5 * Timing.SECOND;
 
+    /** By then a listener has its standby. */
+    private static final long SETTLED_AFTER_NS = 2 * Timing.SECOND;
+
     private final Programme programme;
     private final Tally tally;
     private final RoomPlan room;
     private final Script script;
     private final FrameCheck check;
-    private final Excuses excuses = new Excuses();
+    private final OwnLink link = new OwnLink();
+    private final Concealment concealment;
     private final boolean cleanLink;
     private final long startNs;
     private final int event;
@@ -39,6 +44,9 @@ public final class Ear {
     private Who lastWho;
     private CellTally lastCell;
 
+    private boolean changedCell;
+    private long firstCaptureNs;
+    private long playedUnderOverload;
     private long played;
     private long missed;
     private long lostByLink;
@@ -51,6 +59,7 @@ public final class Ear {
         this.room = room;
         this.script = room.script();
         this.check = new FrameCheck(tally, room);
+        this.concealment = new Concealment(programme, tally);
         this.cleanLink = cleanLink;
         this.event = event;
         this.startNs = nowNs;
@@ -59,11 +68,10 @@ public final class Ear {
         cell = tally.cell("");
         lastWho = who;
         lastCell = cell;
-        excuses.restart(nowNs);
     }
 
-    public Excuses excuses() {
-        return excuses;
+    public OwnLink link() {
+        return link;
     }
 
     public Who who() {
@@ -81,10 +89,14 @@ public final class Ear {
 
     public void onSeated(String server, String cellName, long nowNs) {
         noteCellHeld(nowNs);
+        changedCell |= !who.cell().isEmpty() && !who.cell().equals(cellName);
         who = new Who(who.listener(), room.name(), server, cellName);
         cell = tally.cell(cellName);
         if (nowNs < seatedNs) {
             seatedNs = nowNs;
+            if (programme.overloads().isThrottled(nowNs)) {
+                tally.count(Key.JOINS_WHILE_THROTTLED, nowNs, who + " was given a seat");
+            }
             lastWho = who;
             lastCell = cell;
         }
@@ -92,7 +104,17 @@ public final class Ear {
 
     public void onAudioDatagram(long nowNs) {
         cell.period(programme.periodAt(nowNs)).datagrams++;
-        excuses.onAudioDatagram();
+        link.onAudioDatagram();
+    }
+
+    /** Whether it is on a clean link, and has had no stall, new address or new cell. */
+    public boolean isUndisturbed() {
+        return cleanLink && !changedCell && link.disturbedNs() == Long.MIN_VALUE;
+    }
+
+    /** Its playout buffer had to conceal this much before the frame that comes next. */
+    public void onConcealed(long concealedNs, long nowNs) {
+        concealment.add(concealedNs, lastPlayedNs, nowNs, who, isUndisturbed());
     }
 
     public void onFrame(Frame frame, long nowNs) {
@@ -105,6 +127,7 @@ public final class Ear {
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
         if (!hasHeard()) {
+            firstCaptureNs = script.captureNs(slot);
             endFirstWait(nowNs, true);
         } else if (owed > lastOwed) {
             closeGap(slot, owed - lastOwed, isOwed, period, nowNs);
@@ -112,7 +135,7 @@ public final class Ear {
         if (isOwed) {
             countPlayed(script.captureNs(slot), period, nowNs);
         }
-        excuses.onSpeech(nowNs);
+        link.onSpeech(script.captureNs(slot), nowNs);
         lastSlot = slot;
         lastOwed = Math.max(lastOwed, owed);
         lastPlayedNs = nowNs;
@@ -128,10 +151,13 @@ public final class Ear {
         if (!hasHeard()) {
             endFirstWait(nowNs, false);
         }
-        long silentSinceNs = hasHeard() ? script.captureNs(lastSlot + 1) : Math.min(seatedNs, nowNs);
-        long fromNs = excuses.blamedFromNs(silentSinceNs, nowNs, script);
-        if (script.speechNs(fromNs, nowNs - Timing.MAX_AGE_NS) > 0) {
-            addWait(Wait.Kind.GAP, lastWho, fromNs, nowNs, 0, false);
+        closeLastSilence(nowNs);
+        if (hasHeard()) {
+            concealment.close(nowNs, who, isUndisturbed());
+            long dueNs = Math.max(nowNs - Timing.MAX_AGE_NS, script.captureNs(lastSlot + 1));
+            long owedNs = programme.overloads().speechNs(script, firstCaptureNs, dueNs);
+            tally.add(Sum.OVERLOAD_OWED, Math.max(playedUnderOverload, owedNs / Script.SLOT_NS));
+            tally.add(Sum.OVERLOAD_PLAYED, playedUnderOverload);
         }
         if (!cleanLink) {
             tally.add(Sum.LOSSY_PLAYED, played);
@@ -154,23 +180,79 @@ public final class Ear {
         return (double) played / (played + missed);
     }
 
+    /** The speech that its own link kept from it is taken off the start. */
+    private void closeLastSilence(long nowNs) {
+        long sinceNs = hasHeard() ? script.captureNs(lastSlot + 1) : Math.min(seatedNs, nowNs);
+        long ownNs = link.outageInSpeechNs(sinceNs, nowNs, script, 0);
+        long fromNs = sinceNs;
+        for (long leftNs = ownNs; leftNs > 0; leftNs = ownNs - script.speechNs(sinceNs, fromNs)) {
+            fromNs += Math.max(leftNs, Timing.MS);
+        }
+        if (script.speechNs(fromNs, nowNs - Timing.MAX_AGE_NS) > 0) {
+            addWait(Wait.Kind.GAP, lastWho, fromNs, nowNs, 0, false);
+        }
+    }
+
+    /** Of the silence since its last frame. */
+    private Situation situation(long nowNs) {
+        long sinceNs = hasHeard() ? lastPlayedNs : startNs;
+        if (programme.isSecondLoss(sinceNs, nowNs)) {
+            return Situation.SECOND_LOSS;
+        } else if (link.wasStalled(hasHeard() ? script.captureNs(lastSlot) : startNs, nowNs)) {
+            return Situation.AFTER_STALL;
+        }
+        boolean settled = cleanLink && Math.max(seatedNs, link.disturbedNs()) <= sinceNs - SETTLED_AFTER_NS;
+        return settled ? Situation.SETTLED : Situation.ORDINARY;
+    }
+
+    private long ownLinkNs(long fromNs, long toNs, long silenceNs) {
+        return silenceNs == 0
+                ? link.outageNs(fromNs, toNs)
+                : link.outageInSpeechNs(fromNs, toNs, script, lastPlayedNs - script.captureNs(lastSlot));
+    }
+
+    /** A further change before the listener hears again starts the clock anew. */
+    private void closeAddressChange(List<Long> changesNs, long silenceNs, long nowNs) {
+        long fromNs = lastPlayedNs;
+        for (int next = 1; next <= changesNs.size(); next++) {
+            long toNs = next < changesNs.size() ? Math.max(fromNs, changesNs.get(next)) : nowNs;
+            long gapNs = Math.max(0, toNs - fromNs - silenceNs - ownLinkNs(fromNs, toNs, silenceNs));
+            tally.measure(Key.ADDRESS_CHANGE_GAP_MS, gapNs / 1e6, toNs, lastWho);
+            if (cleanLink && programme.faultyNs(fromNs, toNs) == 0 && situation(nowNs) != Situation.AFTER_STALL) {
+                tally.measure(
+                        Key.ADDRESS_CHANGE_EXTRA_MS, Math.max(0, gapNs - 2 * link.roundTripNs()) / 1e6, toNs, lastWho);
+            }
+            fromNs = toNs;
+        }
+    }
+
     private void closeGap(int slot, int owedSince, boolean isOwed, int period, long nowNs) {
         long silenceNs = Math.max(0, slot - lastSlot - owedSince) * Script.SLOT_NS;
-        long gapNs = Math.max(0, nowNs - lastPlayedNs - silenceNs - excuses.excusedNs(nowNs));
-        if (excuses.hasAddressChanged()) {
-            tally.measure(Key.ADDRESS_CHANGE_GAP_MS, gapNs / 1e6, nowNs, lastWho);
+        long asHeardNs = Math.max(0, nowNs - lastPlayedNs - silenceNs);
+        long ownNs = Math.min(asHeardNs, ownLinkNs(lastPlayedNs, nowNs, silenceNs));
+        tally.measure(Key.GAP_MS_AS_HEARD, asHeardNs / 1e6, nowNs, lastWho);
+        if (ownNs > 0) {
+            tally.measure(Key.OWN_LINK_MS, ownNs / 1e6, nowNs, lastWho);
+        }
+        List<Long> changesNs = link.addressChangesNs(nowNs);
+        if (!changesNs.isEmpty()) {
+            closeAddressChange(changesNs, silenceNs, nowNs);
             return;
         }
         Period ending = lastCell.period(period);
-        if (ending.isLongest(gapNs, cleanLink)) {
-            ending.add(new Period.Gap(gapNs, script.captureNs(lastSlot), lastPlayedNs, nowNs, lastWho, cleanLink));
+        Situation situation = situation(nowNs);
+        long gapNs = asHeardNs - ownNs;
+        if (ending.isLongest(gapNs, situation, cleanLink)) {
+            ending.add(new Period.Gap(
+                    gapNs, ownNs, script.captureNs(lastSlot), lastPlayedNs, nowNs, lastWho, situation, cleanLink));
         }
         // What a link loses in a silence may be beacons, and what it loses in a fault is not in the share.
-        if (excuses.lostFrames() > 0 && silenceNs == 0 && programme.faultyNs(lastPlayedNs, nowNs) == 0) {
-            lostByLink += excuses.lostFrames();
+        if (link.lostFrames() > 0 && silenceNs == 0 && programme.faultyNs(lastPlayedNs, nowNs) == 0) {
+            lostByLink += link.lostFrames();
         }
         int skipped = owedSince - (isOwed ? 1 : 0);
-        if (skipped > 0 && !excuses.wasStalled(script.captureNs(lastSlot), nowNs)) {
+        if (skipped > 0 && !link.wasStalled(script.captureNs(lastSlot), nowNs)) {
+            ending.missedBySettled += situation == Situation.SETTLED ? skipped : 0;
             countMissed(skipped, ending, script.captureNs(lastSlot), nowNs);
         }
     }
@@ -187,7 +269,8 @@ public final class Ear {
     }
 
     private void countPlayed(long captureNs, int period, long nowNs) {
-        if (excuses.wasStalled(captureNs, nowNs)) {
+        playedUnderOverload += programme.overloads().covers(captureNs) ? 1 : 0;
+        if (link.wasStalled(captureNs, nowNs)) {
             return;
         }
         boolean calm = programme.faultyNs(captureNs, nowNs) == 0;
@@ -215,7 +298,7 @@ public final class Ear {
         } else if (kind == Wait.Kind.JOIN && (!cleanLink || programme.faultyNs(startNs, nowNs) > 0)) {
             kind = Wait.Kind.JOIN_IN_FAULT;
         }
-        long fromNs = Math.min(nowNs, startNs + excuses.excusedNs(nowNs));
+        long fromNs = Math.min(nowNs, startNs + link.outageNs(startNs, nowNs));
         addWait(kind, who, fromNs, nowNs, Math.max(0, Math.min(seatedNs, nowNs) - fromNs), heard);
     }
 
@@ -223,6 +306,18 @@ public final class Ear {
         long speechNs = script.speechNs(fromNs, toNs);
         long cleanPlayed = cleanLink ? played : -1;
         tally.waits.add(new Wait(
-                kind, event, room.number(), waiter, fromNs, toNs, speechNs, unseatedNs, heard, cleanPlayed, 1, false));
+                kind,
+                situation(toNs),
+                event,
+                room.number(),
+                waiter,
+                fromNs,
+                toNs,
+                speechNs,
+                unseatedNs,
+                heard,
+                cleanPlayed,
+                1,
+                false));
     }
 }

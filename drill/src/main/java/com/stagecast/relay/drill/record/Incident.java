@@ -22,6 +22,10 @@ public record Incident(
         boolean noControl,
         boolean rollingRestart,
         long rejoinLimitNs) {
+    public static String idOfFault(int index) {
+        return "fault " + (index + 1);
+    }
+
     public static String idOfEvent(int index) {
         return "event " + (index + 1);
     }

@@ -1,5 +1,9 @@
 package com.stagecast.relay.drill.record;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -16,30 +20,53 @@ public final class Period {
     /** Frames that listeners on clean links missed in a fault, in the gaps that ended here. */
     public long missedInFaults;
 
-    /** The longest gap that ended here on a clean link. It belongs to the cell in which it began. */
-    public @Nullable Gap cleanGap;
+    /** Frames that settled listeners missed, in a fault or not, in the same gaps. */
+    public long missedBySettled;
 
-    /** Kept apart, since waits for repairs would hide what a fault does. */
-    public @Nullable Gap lossyGap;
+    /**
+     * The longest gap that ended here in each situation, on clean links and on lossy ones, so that none hides another.
+     * A gap belongs to the cell in which it began.
+     */
+    private final @Nullable Gap[] longest = new Gap[2 * Situation.values().length];
 
     /**
      * The time between two played frames.
      *
-     * @param lengthNs leaves out silence and the link's own losses
+     * @param lengthNs leaves out the speaker's silence, and {@code ownLinkNs}
+     * @param ownLinkNs the time in bursts and stalls of the listener's own link
      * @param heardUpToNs when the first of the two was captured. It may have been played after its cell had died
      */
-    public record Gap(long lengthNs, long heardUpToNs, long fromNs, long toNs, Who who, boolean cleanLink) {}
+    public record Gap(
+            long lengthNs,
+            long ownLinkNs,
+            long heardUpToNs,
+            long fromNs,
+            long toNs,
+            Who who,
+            Situation situation,
+            boolean cleanLink) {}
 
-    boolean isLongest(long gapNs, boolean cleanLink) {
-        Gap known = cleanLink ? cleanGap : lossyGap;
+    /** The longest first. */
+    public List<Gap> gaps() {
+        return Arrays.stream(longest)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(Gap::lengthNs).reversed())
+                .toList();
+    }
+
+    boolean isLongest(long gapNs, Situation situation, boolean cleanLink) {
+        Gap known = longest[index(situation, cleanLink)];
         return known == null || gapNs > known.lengthNs;
     }
 
-    void add(@Nullable Gap gap) {
-        if (gap != null && isLongest(gap.lengthNs, gap.cleanLink)) {
-            cleanGap = gap.cleanLink ? gap : cleanGap;
-            lossyGap = gap.cleanLink ? lossyGap : gap;
+    void add(Gap gap) {
+        if (isLongest(gap.lengthNs, gap.situation, gap.cleanLink)) {
+            longest[index(gap.situation, gap.cleanLink)] = gap;
         }
+    }
+
+    private static int index(Situation situation, boolean cleanLink) {
+        return 2 * situation.ordinal() + (cleanLink ? 0 : 1);
     }
 
     void add(Period other) {
@@ -47,7 +74,7 @@ public final class Period {
         frames += other.frames;
         datagrams += other.datagrams;
         missedInFaults += other.missedInFaults;
-        add(other.cleanGap);
-        add(other.lossyGap);
+        missedBySettled += other.missedBySettled;
+        other.gaps().forEach(this::add);
     }
 }

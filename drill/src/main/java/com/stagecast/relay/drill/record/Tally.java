@@ -21,6 +21,10 @@ public final class Tally {
     public final Map<Key, Finding> worst = new EnumMap<>(Key.class);
     public final SortedMap<String, CellTally> cells = new TreeMap<>();
     public final SortedMap<Integer, Reigns> reignsByRoom = new TreeMap<>();
+
+    /** The worst values in each fault, by its place in the scenario. */
+    public final SortedMap<Integer, Tally> byFault = new TreeMap<>();
+
     public final Waits waits = new Waits();
 
     /** The ages of frames that were played in time but close to the limit, where the hosts' clock error matters. */
@@ -59,6 +63,9 @@ public final class Tally {
         LOSSY_MISSED,
         /** Frames in the datagrams that lossy links lost. */
         LOSSY_LOST_BY_LINK,
+        /** Frames that were owed to the seated under overload, and those of them that were played. */
+        OVERLOAD_OWED,
+        OVERLOAD_PLAYED,
         NEVER_HEARD,
         /** Places in audiences that were played, which shows a host whose record is missing. */
         PLACES,
@@ -132,6 +139,7 @@ public final class Tally {
         other.worst.forEach((key, finding) -> measure(key, finding.value(), finding.atNs(), finding.what()));
         other.cells.forEach((name, cell) -> cell(name).add(cell));
         other.reignsByRoom.forEach((room, reigns) -> reigns(room).add(reigns));
+        other.byFault.forEach((fault, tally) -> ofFault(fault).add(tally));
         other.waits.all().forEach(waits::add);
         other.moves.forEach((key, move) -> moves.merge(key, move, Move::plus));
         nearlyLate.add(other.nearlyLate);
@@ -145,6 +153,10 @@ public final class Tally {
 
     public CellTally cell(String name) {
         return cells.computeIfAbsent(name, _ -> new CellTally());
+    }
+
+    Tally ofFault(int fault) {
+        return byFault.computeIfAbsent(fault, _ -> new Tally());
     }
 
     Reigns reigns(int room) {

@@ -14,6 +14,7 @@ package com.stagecast.relay.drill.record;
  */
 public record Wait(
         Kind kind,
+        Situation situation,
         int event,
         int room,
         Who who,
@@ -45,6 +46,7 @@ public record Wait(
     Wait standingFor(long moreListeners, boolean others) {
         return new Wait(
                 kind,
+                situation,
                 event,
                 room,
                 who,

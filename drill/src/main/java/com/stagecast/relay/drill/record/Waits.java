@@ -31,7 +31,9 @@ public final class Waits {
     }
 
     void add(Wait wait) {
-        String where = wait.kind() == Wait.Kind.GAP ? wait.who().cell() : Integer.toString(wait.event());
+        String where = wait.kind() == Wait.Kind.GAP
+                ? wait.who().cell() + " " + wait.situation()
+                : Integer.toString(wait.event());
         List<Wait> waits = byKind.computeIfAbsent(wait.kind() + " " + where, _ -> new ArrayList<>());
         waits.add(wait);
         if (waits.size() > 2 * KEPT) {

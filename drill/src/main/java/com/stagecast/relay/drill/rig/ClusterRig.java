@@ -96,6 +96,11 @@ public abstract class ClusterRig implements Rig {
     }
 
     @Override
+    public void throttle(double bytesPerSecond, long queueMs, long forNs) {
+        trouble("the event throttle needs --sim");
+    }
+
+    @Override
     public final long staleSendNs() {
         return injector.staleSendNs();
     }

@@ -17,7 +17,10 @@ public interface Device {
         /** The link lost a datagram, whose first byte was {@code type}. */
         default void onLost(boolean inbound, int type, long atNs) {}
 
-        /** The link holds everything back for this stretch. */
+        /** The link loses everything in one direction for this stretch, as the device feels it. */
+        default void onBurst(long fromNs, long untilNs) {}
+
+        /** The link holds everything back for this stretch, as the device feels it. */
         default void onStall(long fromNs, long untilNs) {}
 
         /** An audio datagram reached the device. If {@code departed}, it came to an address that was given up. */

@@ -10,24 +10,16 @@ final class LinkDirection {
 
     private static final long REORDER_MAX_NS = 45 * Timing.MS;
 
+    final Losses losses;
+
     private final LinkModel model;
     private final RandomGenerator random;
-    private boolean inBurst;
     private long lastDueNs = Long.MIN_VALUE;
 
-    LinkDirection(LinkModel model, RandomGenerator random) {
+    LinkDirection(LinkModel model, RandomGenerator random, long nowNs, Losses.Log log) {
+        losses = Losses.of(model, random, nowNs, log);
         this.model = model;
         this.random = random;
-    }
-
-    /** Gilbert's model: a good state and a bad one, left at rates that give the stated loss and mean burst. */
-    boolean loses() {
-        if (model.loss() == 0 || model.burstPackets() <= 1 || model.loss() >= 1) {
-            return happens(model.loss());
-        }
-        double recover = 1 / model.burstPackets();
-        inBurst = inBurst ? !happens(recover) : happens(recover * model.loss() / (1 - model.loss()));
-        return inBurst;
     }
 
     boolean duplicates() {

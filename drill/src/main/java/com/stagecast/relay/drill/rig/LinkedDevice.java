@@ -53,8 +53,9 @@ public final class LinkedDevice implements Device, Env, Machine {
         this.wallOffsetMs = wallOffsetMs;
         this.watcher = watcher;
         luck = new SplittableRandom(seed);
-        up = new LinkDirection(model, luck);
-        down = new LinkDirection(model, luck);
+        up = new LinkDirection(model, luck, clock.nowNs(), watcher::onBurst);
+        down = new LinkDirection(
+                model, luck, clock.nowNs(), (fromNs, untilNs) -> watcher.onBurst(feltNs(fromNs), feltNs(untilNs)));
         outbound = new DelayLine(BUFFER_DATAGRAMS, counters().dropped("device_buffer"));
         inbound = new DelayLine(BUFFER_DATAGRAMS, counters().dropped("device_buffer"));
         if (model.stallEveryNs() > 0) {
@@ -112,7 +113,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     public void onDatagram(Address from, Reader datagram) {
         long nowNs = clock.nowNs();
         int type = typeOf(datagram);
-        if (down.loses() || down.happens(extraLoss)) {
+        if (down.losses.loses(nowNs) || down.happens(extraLoss)) {
             watcher.onLost(true, type, nowNs);
             return;
         }
@@ -150,7 +151,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     @Override
     public void send(Address to, byte[] datagram, int length) {
         long nowNs = clock.nowNs();
-        if (up.loses() || up.happens(extraLoss)) {
+        if (up.losses.loses(nowNs) || up.happens(extraLoss)) {
             watcher.onLost(false, datagram[0], nowNs);
             return;
         }
@@ -169,6 +170,9 @@ public final class LinkedDevice implements Device, Env, Machine {
     }
 
     private void deliver(Address from, Reader datagram) {
+        if (model.timedBursts()) {
+            up.losses.advance(clock.nowNs());
+        }
         if (typeOf(datagram) == Datagram.OFFER && watcher.isJoining()) {
             exchangeKeys(from, new Reader(datagram.raw(datagram.remaining())));
         } else if (machine != null) {
@@ -198,10 +202,15 @@ public final class LinkedDevice implements Device, Env, Machine {
     private long afterStallNs(long nowNs) {
         while (nowNs >= stallFromNs) {
             stallUntilNs = stallFromNs + model.stallNs();
-            watcher.onStall(stallFromNs, stallUntilNs);
+            watcher.onStall(feltNs(stallFromNs), feltNs(stallUntilNs));
             stallFromNs = stallUntilNs + betweenStallsNs();
         }
         return Math.max(nowNs, stallUntilNs);
+    }
+
+    /** When the device feels what befalls datagrams as they enter its link. */
+    private long feltNs(long atNs) {
+        return atNs + model.rttNs() / 2;
     }
 
     private long betweenStallsNs() {

@@ -55,6 +55,9 @@ public interface Rig extends Timer, AutoCloseable {
     /** Destroys a share of a cell's voice servers, starts as many new ones, and returns those destroyed. */
     List<Node> replaceServers(String cell, double share);
 
+    /** Puts one queue of this rate and depth between the voice servers and the clients, for a time. */
+    void throttle(double bytesPerSecond, long queueMs, long forNs);
+
     /** The longest that any node on this host went on sending audio to a node that a fault had silenced. */
     long staleSendNs();
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig;
 
+import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -8,6 +9,7 @@ import java.util.SplittableRandom;
  *
  * @param regions at least one; cells, brokers and registry members are dealt round them
  * @param regionRttMinNs with the next, the range of the round trips between two different regions
+ * @param servers where and how the voice servers run
  */
 public record Scale(
         int cells,
@@ -16,18 +18,30 @@ public record Scale(
         List<String> regions,
         long regionRttMinNs,
         long regionRttMaxNs,
-        int rooms) {
+        int rooms,
+        Servers servers) {
     /** A pool gets one more broker or bridge for this many rooms. */
     private static final int ROOMS_PER_RELAY = 2000;
 
     /** In one region. */
     public static Scale of(int cells, int voiceServersPerCell, int seatsPerServer) {
-        return new Scale(cells, voiceServersPerCell, seatsPerServer, List.of("home"), 0, 0, 0);
+        return new Scale(cells, voiceServersPerCell, seatsPerServer, List.of("home"), 0, 0, 0, Servers.DEFAULT);
     }
 
     /** With pools of brokers and bridges that can carry this many rooms. */
     public Scale forRooms(int count) {
-        return new Scale(cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, count);
+        return new Scale(
+                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, count, servers);
+    }
+
+    public Scale with(Servers others) {
+        return new Scale(
+                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, rooms, others);
+    }
+
+    /** The number of the machine, in its cell or outside cells, on which the node of this role and rank runs. */
+    public int machineOf(Role role, int rank) {
+        return role == Role.VOICE ? servers.machineOf(rank) : rank;
     }
 
     /** Not counting the spare. */

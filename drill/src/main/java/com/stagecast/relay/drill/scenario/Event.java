@@ -28,6 +28,9 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
     /** A new cell starts, and must serve listeners within a time, unless that is 0. */
     public record AddCell(long servingWithinNs) implements Action {}
 
+    /** For as long as the event lasts, all that passes between voice servers and clients shares one queue. */
+    public record Throttle(double bytesPerSecond, long queueMs) implements Action {}
+
     /** Rooms {@code first} up to but without {@code end}, by rank, of the group at this place in the scenario. */
     public record Rooms(int group, int first, int end) {}
 
@@ -36,11 +39,17 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
         ARRIVE,
         LEAVE,
         MOVE,
-        ADD_CELL
+        ADD_CELL,
+        THROTTLE
     }
 
     public boolean isOverload() {
-        return action instanceof Arrive arrive && arrive.overload();
+        return action instanceof Arrive arrive ? arrive.overload() : action instanceof Throttle;
+    }
+
+    /** Whether it frees seats, or adds some. */
+    public boolean isRelief() {
+        return action instanceof Leave || action instanceof AddCell;
     }
 
     static Event read(Table in, Extent extent, List<RoomGroup> groups) {
@@ -55,6 +64,11 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
             case LEAVE -> new Leave(rooms(in, "room", groups), in.number("share", 1, 1), in.share("without_goodbye"));
             case MOVE -> new Move(rooms(in, "from", groups), rooms(in, "room", groups), in.number("share", 1, 1));
             case ADD_CELL -> new AddCell(in.secondsAsNs("serving_within_s"));
+            case THROTTLE -> {
+                in.require("over_s", "mbit_s", "queue_ms");
+                double mbitS = in.within("mbit_s", in.get("mbit_s"), 0.001, Table.MAX);
+                yield new Throttle(mbitS * 1e6 / Byte.SIZE, in.whole("queue_ms", 1, 1, 60_000));
+            }
         };
         if (in.secondsAsNs("at_s") >= extent.runNs()) {
             throw in.bad("at_s", "is not before the end of the run");

@@ -2,6 +2,8 @@ package com.stagecast.relay.drill.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.server.config.Table;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +25,22 @@ record Extent(long runNs, Scale scale) {
                         regions(in),
                         Math.round(regionRttMs.min() * 1e6),
                         Math.round(regionRttMs.max() * 1e6),
-                        0));
+                        0,
+                        new Servers(
+                                machines(in),
+                                in.whole("frames_per_datagram", 0, 1, VoiceOptions.MOST_FRAMES),
+                                Math.round(in.number("datagram_cost_us", 0, 1000) * 1000))));
+    }
+
+    private static List<Integer> machines(Table in) {
+        List<JsonNode> counts = in.list("machines");
+        int servers = in.whole("voice_servers_per_cell", 1, 1, 1000);
+        boolean valid = counts.stream().allMatch(count -> count.isInt() && count.intValue() > 0)
+                && counts.stream().mapToLong(JsonNode::longValue).sum() == servers;
+        if (in.has("machines") && !valid) {
+            throw in.bad("machines", "must list how many voice servers each machine has, " + servers + " in all");
+        }
+        return counts.stream().map(JsonNode::intValue).toList();
     }
 
     private static List<String> regions(Table in) {

@@ -51,6 +51,28 @@ public record Scenario(
         return parse(source, newSeed);
     }
 
+    /** The same scenario, with the bursts of all listeners' links counted in one way. Choose the seed first. */
+    public Scenario withBursts(Bursts bursts) {
+        List<LinkShare> links = listenerLinks.stream()
+                .map(each -> new LinkShare(each.link.with(bursts), each.share))
+                .toList();
+        return new Scenario(
+                source,
+                name,
+                seed,
+                about,
+                runNs,
+                scale,
+                rooms,
+                speakerLink,
+                links,
+                habits,
+                events,
+                faults,
+                limits,
+                goal);
+    }
+
     public Seeds seeds() {
         return new Seeds(seed);
     }

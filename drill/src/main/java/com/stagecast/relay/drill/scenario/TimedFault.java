@@ -26,6 +26,13 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
         return fault.forNs() > 0 ? fault.forNs() : MENDED_NS;
     }
 
+    /** Whether it takes a voice server or a machine away from its listeners, with no warning. */
+    public boolean losesVoiceServer() {
+        return (fault.target() == Target.VOICE || fault.target() == Target.MACHINE)
+                && !List.of(Kind.DRAIN, Kind.ROLLING_RESTART, Kind.CLOCK_STEP, Kind.SLOW_DISK)
+                        .contains(fault.kind());
+    }
+
     /** As in {@code pause broker (carrying:match)}. */
     public String describe() {
         String pick = Spelling.of(fault.pick()) + (fault.group().isEmpty() ? "" : ":" + fault.group());

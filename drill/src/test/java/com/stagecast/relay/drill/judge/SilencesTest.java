@@ -82,7 +82,7 @@ class SilencesTest {
         Broadcast run = new Broadcast(1, "talk = 'slow'\n[talk.slow]\nspurt_s = 3\npause_s = 2\nsilence = 'nothing'\n");
         Ear ear = run.seat();
         run.play(ear, run.firstSlot, run.slotAt(8.5));
-        ear.excuses().onStall(8900 * MS, 11 * SECOND);
+        ear.link().onStall(8900 * MS, 11 * SECOND);
         assertThat(run.judge().value(Key.GAP_MS)).isEqualTo(20);
     }
 
@@ -115,11 +115,12 @@ class SilencesTest {
         Broadcast run = new Broadcast(1, "");
         Ear ear = run.seat("cell-1", false);
         run.play(ear, run.firstSlot, run.slotAt(2));
-        ear.excuses().onStall(2 * SECOND + 50 * MS, 4 * SECOND);
+        ear.link().onStall(2 * SECOND + 50 * MS, 4 * SECOND);
         run.play(ear, run.slotAt(4), run.slotAt(6));
         for (int i = 0; i < 10; i++) {
-            ear.excuses().onAudioDatagramLost();
+            ear.link().onAudioDatagramLost();
         }
+        ear.link().onBurst(run.dueNs(run.slotAt(6)), run.dueNs(run.slotAt(6.2)));
         run.play(ear, run.slotAt(6.5), run.endSlot);
         Report report = run.judge();
         assertThat(report.value(Key.GAP_MS)).isEqualTo(320);

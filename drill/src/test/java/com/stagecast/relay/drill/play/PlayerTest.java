@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -132,6 +133,74 @@ class PlayerTest {
     void voidsARunWithAFaultThatItCannotProduce() {
         assertThat(play(SMALL + fault("disk_loss", "speaker", "random")).verdict())
                 .isEqualTo(Verdict.VOID);
+    }
+
+    @Test
+    void filesTheGapOfAFarListenersNewAddressUnderItsOwnKey() {
+        Report report = play("address_change_every_s = 60\n"
+                + SMALL.replace("[4, 20]", "180").replace("speaker_link = \"near\"", ""));
+        assertThat(report.value(Key.ADDRESS_CHANGE_GAP_MS)).isGreaterThan(180);
+        assertThat(report.value(Key.GAP_MS)).isLessThan(180);
+    }
+
+    @Test
+    void owesNoListingToAListenerTooFarToHearWhoseServerIsGone() {
+        Report report = play(SMALL.replace("[4, 20]", "500")
+                        .replace("speaker_link = \"near\"", "")
+                        .replace("run_s = 12, cells = 2", "run_s = 22, cells = 1")
+                + "[[faults]]\nat_s = 5\ndo = 'vanish'\nrole = 'voice'\npick = 'busiest'");
+        assertThat(report.details().get("assignments_checked")).isPositive();
+        assertThat(report.value(Key.LOST_ACKS)).isZero();
+        assertThat(report.verdict()).isEqualTo(Verdict.FAILED);
+    }
+
+    @Test
+    void givesTheShareThatStandbysSentAndWhatALossyLinkConcealed() {
+        Report calm = play(SMALL);
+        assertThat(calm.value(Key.STANDBY_SHARE)).isLessThan(0.01);
+        assertThat(calm.value(Key.CONCEALED_MS)).isZero();
+
+        Report crashed = play(SMALL + fault("crash", "voice", "busiest"));
+        assertThat(crashed.value(Key.STANDBY_SHARE))
+                .isGreaterThan(calm.value(Key.STANDBY_SHARE))
+                .isLessThan(0.25);
+
+        Report lossy = play(
+                SMALL.replace("[4, 20]", "150, loss = 0.05, burst_ms = 200").replace("speaker_link = \"near\"", ""));
+        assertThat(lossy.value(Key.CONCEALED_MS)).isGreaterThan(200);
+        assertThat(lossy.value(Key.OWN_LINK_MS)).isBetween(200.0, lossy.value(Key.GAP_MS_AS_HEARD));
+    }
+
+    @Test
+    void aMachineTakesAllOfItsVoiceServersWithIt() {
+        Report report = play(SMALL.replace(
+                        "cells = 2, voice_servers_per_cell = 2",
+                        "cells = 1, voice_servers_per_cell = 4, machines = [2, 2]")
+                + fault("vanish", "machine", "busiest"));
+        assertThat(report.incidents().getFirst().incident().victims())
+                .filteredOn(name -> name.contains("voice"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aServerBundlesAsTheScenarioSaysOrAsItsSimulatedCoreNeeds() {
+        UnaryOperator<String> one = key -> SMALL.replace(
+                "cells = 2, voice_servers_per_cell = 2, seats_per_server = 30",
+                "cells = 1, voice_servers_per_cell = 1, seats_per_server = 40, " + key);
+        assertThat(play(one.apply("frames_per_datagram = 3")).value(Key.FRAMES_PER_DATAGRAM))
+                .isBetween(2.8, 3.1);
+        assertThat(play(one.apply("datagram_cost_us = 50")).value(Key.FRAMES_PER_DATAGRAM))
+                .isLessThan(1.1);
+        assertThat(play(one.apply("datagram_cost_us = 600")).value(Key.FRAMES_PER_DATAGRAM))
+                .isGreaterThan(1.5);
+    }
+
+    @Test
+    void aThrottleLetsNoMoreThroughThanItsRate() {
+        Report report =
+                play(SMALL + "[[events]]\nat_s = 2\nover_s = 8\ndo = 'throttle'\nmbit_s = 0.64\nqueue_ms = 100");
+        // The bare frames of 40 listeners are twice that.
+        assertThat(report.value(Key.DELIVERED_UNDER_OVERLOAD)).isStrictlyBetween(0.0, 0.5);
     }
 
     private static String fault(String kind, String role, String pick) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.rig;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.data.Percentage.withPercentage;
 
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.protocol.env.Address;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkedDeviceTest implements Device.Watcher {
     private final SimRig rig = new SimRig(Scale.of(1, 2, 10), 1);
@@ -24,6 +27,7 @@ class LinkedDeviceTest implements Device.Watcher {
     private int reportedLosses;
     private int audioAtOldAddress;
     private long stalledNs;
+    private long inBurstsNs;
 
     private record Arrival(Address from, long number, long tookNs) {}
 
@@ -52,6 +56,11 @@ class LinkedDeviceTest implements Device.Watcher {
     }
 
     @Override
+    public void onBurst(long fromNs, long untilNs) {
+        inBurstsNs += untilNs - fromNs;
+    }
+
+    @Override
     public void onStall(long fromNs, long untilNs) {
         stalledNs += untilNs - fromNs;
     }
@@ -63,7 +72,7 @@ class LinkedDeviceTest implements Device.Watcher {
 
     @Test
     void delaysEachWayByHalfTheRoundTripAndKeepsOrderUnderJitter() {
-        connect(new LinkModel(80 * MS, 30 * MS, 0, 1, 0, 0, 0, 0));
+        connect(new LinkModel(80 * MS, 30 * MS, 0, 1, false, 0, 0, 0, 0));
         stream(200, 5 * MS);
 
         assertThat(atServer.arrivals.getFirst().tookNs).isBetween(40 * MS, 71 * MS);
@@ -73,20 +82,37 @@ class LinkedDeviceTest implements Device.Watcher {
 
     @Test
     void losesTheStatedShareInBurstsOfTheStatedLengthAndReportsEachLoss() {
-        connect(new LinkModel(0, 0, 0.05, 3, 0, 0, 0, 0));
+        connect(new LinkModel(0, 0, 0.05, 3, false, 0, 0, 0, 0));
         stream(40_000, MS / 4);
 
-        List<Long> numbers = atDevice.numbers();
-        long bursts = IntStream.range(1, numbers.size())
-                .filter(i -> numbers.get(i) > numbers.get(i - 1) + 1)
-                .count();
-        assertThat(reportedLosses).isEqualTo(40_000 - numbers.size()).isBetween(1700, 2300);
-        assertThat((double) reportedLosses / bursts).isBetween(2.6, 3.4);
+        assertThat(reportedLosses).isEqualTo(40_000 - atDevice.arrivals.size()).isBetween(1700, 2300);
+        assertThat((double) reportedLosses / bursts()).isBetween(2.6, 3.4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20})
+    void aBurstInTimeLastsAsLongHoweverMuchIsSent(int everyMs) {
+        connect(new LinkModel(0, 0, 0.1, 5, true, 0, 0, 0, 0));
+        int count = 200_000 / everyMs;
+        stream(count, everyMs * MS);
+
+        assertThat((double) reportedLosses / count).isBetween(0.08, 0.12);
+        assertThat((double) reportedLosses * everyMs / bursts()).isBetween(85.0, 135.0);
+        assertThat(inBurstsNs / 200e9).as("both directions").isBetween(0.16, 0.24);
+    }
+
+    @Test
+    void aBurstInPacketsIsOnRecordForAsLongAsDatagramsWereLost() {
+        connect(new LinkModel(0, 0, 0.1, 5, false, 0, 0, 0, 0));
+        stream(5000, 60 * MS);
+
+        long expectedMs = 60 * (reportedLosses - bursts()) + 20 * bursts();
+        assertThat((double) inBurstsNs / MS).isCloseTo((double) expectedMs, withPercentage(2));
     }
 
     @Test
     void reordersAndDuplicatesFramesThatAreTwentyMillisecondsApart() {
-        connect(new LinkModel(0, 0, 0, 1, 0.1, 0.1, 0, 0));
+        connect(new LinkModel(0, 0, 0, 1, false, 0.1, 0.1, 0, 0));
         stream(300, 20 * MS);
 
         assertThat(atDevice.numbers().size()).isBetween(315, 345);
@@ -96,7 +122,7 @@ class LinkedDeviceTest implements Device.Watcher {
 
     @Test
     void aStallHoldsDatagramsAndLosesNone() {
-        connect(new LinkModel(0, 0, 0, 1, 0, 0, SECOND, 300 * MS));
+        connect(new LinkModel(0, 0, 0, 1, false, 0, 0, SECOND, 300 * MS));
         stream(300, 20 * MS);
 
         assertThat(stalledNs).isPositive();
@@ -120,6 +146,13 @@ class LinkedDeviceTest implements Device.Watcher {
 
         assertThat(atDevice.arrivals).isEmpty();
         assertThat(audioAtOldAddress).isEqualTo(10);
+    }
+
+    private long bursts() {
+        List<Long> numbers = atDevice.numbers();
+        return IntStream.range(1, numbers.size())
+                .filter(i -> numbers.get(i) > numbers.get(i - 1) + 1)
+                .count();
     }
 
     private Device connect(LinkModel model) {

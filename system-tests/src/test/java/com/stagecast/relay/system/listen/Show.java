@@ -22,6 +22,7 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.sim.Network;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;

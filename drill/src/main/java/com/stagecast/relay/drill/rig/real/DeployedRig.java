@@ -90,10 +90,11 @@ public final class DeployedRig implements Rig {
                 scenario.faults().stream().anyMatch(each -> each.fault().target() != Fault.Target.SPEAKER);
         boolean events = scenario.events().stream()
                 .anyMatch(event -> event.action() instanceof Event.AddCell
+                        || event.action() instanceof Event.Throttle
                         || (event.action() instanceof Event.Rejoin rejoin && rejoin.replaceServers() > 0));
         if (faults || events) {
             throw new IllegalArgumentException("--against cannot touch the cluster's nodes: only a speaker can have a"
-                    + " fault, and no event may add a cell or replace servers");
+                    + " fault, and no event may add a cell, replace servers or throttle");
         }
     }
 
@@ -184,6 +185,11 @@ public final class DeployedRig implements Rig {
     @Override
     public Injection inject(Fault fault, Audience audience) {
         throw new IllegalStateException("a scenario with faults on nodes was refused");
+    }
+
+    @Override
+    public void throttle(double bytesPerSecond, long queueMs, long forNs) {
+        throw new IllegalStateException("a deployed cluster's network is left alone");
     }
 
     @Override

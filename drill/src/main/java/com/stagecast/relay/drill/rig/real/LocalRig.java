@@ -49,7 +49,10 @@ public final class LocalRig extends RealRig {
         return start(
                 scenario,
                 layout(scenario, network),
-                new Alone(new ClusterDir(folder.toAbsolutePath()), voice, network));
+                new Alone(
+                        new ClusterDir(folder.toAbsolutePath()),
+                        voice.or(scenario.scale().servers()),
+                        network));
     }
 
     /** The same with several roles in each process, for a small machine. A fault then takes all roles of its victim. */
@@ -90,7 +93,7 @@ public final class LocalRig extends RealRig {
                 scenario.scale(),
                 (role, cell, rank, region) -> Layout.Site.shared(
                         cell,
-                        rank,
+                        scenario.scale().machineOf(role, rank),
                         region,
                         network.isVeth() ? onVeth(network, role, port) : Address.ipv4(ip.getAndIncrement(), port)));
     }

@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.rig.real;
 
 import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.isolation.Network;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
@@ -27,6 +28,11 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
                         xdp ? Network.enterFresh().stream() : Stream.empty(),
                         isPinned() ? rest.pin().stream() : Stream.empty())
                 .toList();
+    }
+
+    /** Takes the scenario's frames a datagram, unless the operator has chosen. */
+    VoiceSetup or(Servers written) {
+        return framesPerDatagram == VoiceTuning.AUTO ? new VoiceSetup(written.framesPerDatagram(), xdp, cpus) : this;
     }
 
     /** Each server takes a queue, and the kernel frees a dead one's only after a while. */

@@ -19,12 +19,16 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole cluster of the shipped roles in virtual time, with {@link SimGroup} in place of Raft. A test uses it so:
@@ -54,6 +58,8 @@ public final class SimCluster implements Operations {
     private final SimFleet fleet;
     private final Relay relay;
     private final SimProcess backend;
+    private @Nullable Bottleneck lastHop;
+    private Set<Address> voiceServers = Set.of();
     private int nodesPlaced;
     private int clientsPlaced;
     private int calls;
@@ -61,12 +67,11 @@ public final class SimCluster implements Operations {
     /** Lays the cluster out and starts none of it. */
     public SimCluster(Scale scale, long seed) {
         world = new World(seed);
-        world.setNetwork((_, _, _, arriveAfterNs) ->
-                arriveAfterNs.accept(LAN_DELAY_NS + world.random().nextLong(LAN_DELAY_NS / 4)));
+        world.setNetwork(this::carry);
         layout = new Layout(
                 scale,
-                (_, cell, rank, region) ->
-                        Layout.Site.shared(cell, rank, region, Address.ipv4(FIRST_NODE_IP + nodesPlaced++, PORT)));
+                (role, cell, rank, region) -> Layout.Site.shared(
+                        cell, scale.machineOf(role, rank), region, Address.ipv4(FIRST_NODE_IP + nodesPlaced++, PORT)));
         SigningKey clusterKey = SigningKey.generate(world.random());
         minter = new Minter(SigningKey.generate(world.random()));
         fleet = new SimFleet(world, layout, clusterKey, new JwksTokens(minter.jwks()));
@@ -117,6 +122,24 @@ public final class SimCluster implements Operations {
                 .filter(node -> node.has(role))
                 .map(node -> node(node.name()))
                 .toList();
+    }
+
+    /** Puts one queue between the voice servers and all clients, or with null takes it away. */
+    public void throttle(@Nullable Bottleneck queue) {
+        lastHop = queue;
+        voiceServers = Set.copyOf(layout.doors());
+    }
+
+    private void carry(Address from, Address to, byte[] datagram, LongConsumer arriveAfterNs) {
+        boolean queues = lastHop != null && (isLastHop(from, to) || isLastHop(to, from));
+        long queuedNs = lastHop != null && queues ? lastHop.admit(datagram) : 0;
+        if (queuedNs != Bottleneck.DROPPED) {
+            arriveAfterNs.accept(queuedNs + LAN_DELAY_NS + world.random().nextLong(LAN_DELAY_NS / 4));
+        }
+    }
+
+    private boolean isLastHop(Address server, Address client) {
+        return voiceServers.contains(server) && !fleet.isNodeAt(client);
     }
 
     /** A process for a client, at an address of its own. */

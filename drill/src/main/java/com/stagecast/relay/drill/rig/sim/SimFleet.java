@@ -58,7 +58,17 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
                         .computeIfAbsent(node.cell(), _ -> new SimGroup(world, this))
                         .add(node)
                 : null;
-        return new SimNode(node, Provision.of(clusterKey, node), seeds, tokens, member);
+        return new SimNode(
+                node,
+                Provision.of(clusterKey, node),
+                seeds,
+                tokens,
+                member,
+                layout.scale().servers());
+    }
+
+    boolean isNodeAt(Address address) {
+        return ports.containsKey(address);
     }
 
     @Override

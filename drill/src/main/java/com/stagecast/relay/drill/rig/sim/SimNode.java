@@ -11,10 +11,12 @@ import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.fault.Status;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.rig.UsageTotals;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -29,11 +31,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link SimCluster}, through all of its lives. It has one role. */
 public final class SimNode {
+    /** On a real core, a key exchange takes 135 microseconds and a datagram 5 or 6. */
+    private static final int DATAGRAMS_A_KEY_EXCHANGE = 25;
+
     private final Node node;
     private final Provision provision;
     private final List<Node> seeds;
     private final Tokens tokens;
     private final @Nullable SimMember member;
+    private final Servers servers;
     private final UsageTotals totals = new UsageTotals();
     private Conditions conditions = Conditions.NONE;
     private @Nullable Life life;
@@ -42,7 +48,14 @@ public final class SimNode {
 
     private record Life(SimProcess process, Harness harness) {}
 
-    SimNode(Node node, Provision provision, List<Node> seeds, Tokens tokens, @Nullable SimMember member) {
+    SimNode(
+            Node node,
+            Provision provision,
+            List<Node> seeds,
+            Tokens tokens,
+            @Nullable SimMember member,
+            Servers servers) {
+        this.servers = servers;
         this.node = node;
         this.provision = provision;
         this.seeds = seeds;
@@ -105,6 +118,10 @@ public final class SimNode {
 
     void start(SimProcess process, ToLongFunction<Node> distanceNs) {
         Harness harness = new Harness(node, distanceNs, this::context);
+        if (role() == Role.VOICE && servers.datagramCostNs() > 0) {
+            process.setDatagramCostNs(servers.datagramCostNs());
+            process.setWorkNs(DATAGRAMS_A_KEY_EXCHANGE * servers.datagramCostNs());
+        }
         life = new Life(process, harness);
         harness.impose(conditions);
         machine = build(context(harness.env(role(), process)), harness);
@@ -120,7 +137,7 @@ public final class SimNode {
         ReplicatedLog.Opener opener =
                 harness.log(role(), state -> Objects.requireNonNull(member).open(context.env(), state));
         return switch (role()) {
-            case VOICE -> new VoiceServer(context);
+            case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram()));
             case BRIDGE -> new Bridge(context);
             case BROKER -> new Broker(context);
             case REGISTRY -> new Registry(context, opener);

@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.List;
@@ -47,6 +48,12 @@ public final class SimRig extends ClusterRig implements Shard {
     @Override
     public void runUntil(long timeNs) {
         cluster.world().runFor(Math.max(0, timeNs - nowNs()));
+    }
+
+    @Override
+    public void throttle(double bytesPerSecond, long queueMs, long forNs) {
+        cluster.throttle(Bottleneck.ofBytes(cluster.world(), bytesPerSecond, queueMs));
+        at(nowNs() + forNs, () -> cluster.throttle(null));
     }
 
     @Override

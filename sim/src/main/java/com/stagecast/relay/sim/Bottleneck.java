@@ -1,12 +1,11 @@
-package com.stagecast.relay.system.listen;
+package com.stagecast.relay.sim;
 
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.sim.World;
 import java.util.function.ToLongFunction;
 
 /** One queue for both directions. It delays what it cannot carry, and drops more and more as it fills. */
-final class Bottleneck {
-    static final long DROPPED = -1;
+public final class Bottleneck {
+    public static final long DROPPED = -1;
 
     private final World world;
     private final long depthNs;
@@ -19,17 +18,17 @@ final class Bottleneck {
         this.costNs = costNs;
     }
 
-    static Bottleneck ofDatagrams(World world, double perSecond, long depthMs) {
-        return new Bottleneck(world, depthMs, _ -> (long) (Timing.SECOND / perSecond));
+    public static Bottleneck ofDatagrams(World world, double perSecond, long depthMs) {
+        return new Bottleneck(world, depthMs, datagram -> (long) (Timing.SECOND / perSecond));
     }
 
-    static Bottleneck ofBytes(World world, double perSecond, long depthMs) {
+    public static Bottleneck ofBytes(World world, double perSecond, long depthMs) {
         return new Bottleneck(
                 world, depthMs, datagram -> (long) ((datagram.length + 28.0) * Timing.SECOND / perSecond));
     }
 
     /** How long the datagram waits. */
-    long admit(byte[] datagram) {
+    public long admit(byte[] datagram) {
         long queuedNs = Math.max(0, freeNs - world.nowNs());
         if (queuedNs > depthNs / 2 + world.random().nextLong(depthNs / 2)) {
             return DROPPED;

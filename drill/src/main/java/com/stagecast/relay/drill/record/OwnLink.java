@@ -1,0 +1,105 @@
+package com.stagecast.relay.drill.record;
+
+import com.stagecast.relay.drill.programme.Script;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one listener's own link and device have done to it, from the link model's record. Time in a burst or a stall is
+ * the one thing that is taken off a silence.
+ */
+public final class OwnLink {
+    private static final int MOST_FRAMES_A_DATAGRAM = 3;
+
+    private final Outages outages = new Outages();
+
+    /** When each change of address made itself felt, until a frame from after it is played. */
+    private final List<Long> addressChangesNs = new ArrayList<>();
+
+    private long roundTripNs;
+    private long stallFromNs = Long.MIN_VALUE;
+    private long stallUntilNs = Long.MIN_VALUE;
+    private long earlierStallUntilNs = Long.MIN_VALUE;
+    private long addressChangedNs = Long.MIN_VALUE;
+    private int lostFrames;
+    private int framesInLastDatagram = 1;
+    private int framesInThisDatagram;
+
+    /** The link loses everything for this stretch, in one direction or the other. */
+    public void onBurst(long fromNs, long untilNs) {
+        outages.add(fromNs, untilNs);
+    }
+
+    /** The link or the device holds everything back for this stretch. */
+    public void onStall(long fromNs, long untilNs) {
+        outages.add(fromNs, untilNs);
+        if (fromNs > stallUntilNs) {
+            earlierStallUntilNs = stallUntilNs;
+            stallFromNs = fromNs;
+        }
+        stallFromNs = Math.min(stallFromNs, fromNs);
+        stallUntilNs = Math.max(stallUntilNs, untilNs);
+    }
+
+    /** What is on its way still arrives, so the silence starts half a round trip later. */
+    public void onAddressChange(long nowNs, long linkRoundTripNs) {
+        roundTripNs = linkRoundTripNs;
+        addressChangedNs = nowNs + linkRoundTripNs / 2;
+        addressChangesNs.add(addressChangedNs);
+    }
+
+    public void onAudioDatagram() {
+        if (framesInThisDatagram > 0) {
+            framesInLastDatagram = Math.min(MOST_FRAMES_A_DATAGRAM, framesInThisDatagram);
+            framesInThisDatagram = 0;
+        }
+    }
+
+    /** A lost datagram is taken to have held as many frames as the last that arrived. That shortens no gap. */
+    public void onAudioDatagramLost() {
+        lostFrames += framesInLastDatagram;
+    }
+
+    /** Since the last frame of speech. */
+    int lostFrames() {
+        return lostFrames;
+    }
+
+    long roundTripNs() {
+        return roundTripNs;
+    }
+
+    /** The changes of address that a listener has yet to get over. */
+    List<Long> addressChangesNs(long nowNs) {
+        return addressChangesNs.isEmpty()
+                ? List.of()
+                : addressChangesNs.stream().filter(atNs -> atNs <= nowNs).toList();
+    }
+
+    /** The end of its last stall, or its last change of address. */
+    long disturbedNs() {
+        return Math.max(stallUntilNs, addressChangedNs);
+    }
+
+    boolean wasStalled(long fromNs, long toNs) {
+        return fromNs < earlierStallUntilNs || (fromNs < stallUntilNs && toNs > stallFromNs);
+    }
+
+    long outageNs(long fromNs, long toNs) {
+        return outages.sumNs(fromNs, toNs, (startNs, endNs) -> endNs - startNs);
+    }
+
+    /** The same without the speaker's pauses, for a listener that hears each frame this long after its capture. */
+    long outageInSpeechNs(long fromNs, long toNs, Script script, long latencyNs) {
+        return outages.sumNs(fromNs, toNs, (startNs, endNs) -> script.speechNs(startNs - latencyNs, endNs - latencyNs));
+    }
+
+    void onSpeech(long captureNs, long nowNs) {
+        framesInThisDatagram++;
+        lostFrames = 0;
+        outages.forgetBefore(nowNs);
+        while (!addressChangesNs.isEmpty() && addressChangesNs.getFirst() <= captureNs) {
+            addressChangesNs.removeFirst();
+        }
+    }
+}
