@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "../client/clock.js";
+import type { Address } from "../client/wire.js";
 import type { Cluster } from "./cluster.js";
 import type { Body, Call } from "./record.js";
 
@@ -17,7 +18,7 @@ export const roomPath = (room: string): string => `/v1/rooms/${encodeURIComponen
 export class Api {
   readonly calls: Call[] = [];
   private readonly agent: Agent;
-  private readonly ports: number[];
+  private readonly members: Address[];
   private turn = 0;
 
   constructor(
@@ -25,7 +26,7 @@ export class Api {
     public token: string,
   ) {
     this.agent = new Agent({ keepAlive: true, ca: readFileSync(join(cluster.dir, "ca.pem")) });
-    this.ports = cluster.named("registry").map((name) => cluster.port(name) + 2);
+    this.members = cluster.named("registry").map((name) => cluster.address(name, 2));
   }
 
   create(room: string, handoff = "barrier"): Promise<Call> {
@@ -104,10 +105,8 @@ export class Api {
       authorization: `Bearer ${this.token}`,
       ...(body && { "idempotency-key": key, "content-type": "application/json" }),
     };
-    const port = this.ports[member % this.ports.length];
     const options = {
-      host: "127.0.0.1",
-      port,
+      ...this.members[member % this.members.length],
       method,
       path,
       headers,

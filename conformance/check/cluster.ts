@@ -1,4 +1,4 @@
-/** A real cluster on loopback, run as an operator would: a cluster file, `keys issue`, and `node` for each node. */
+/** A real cluster on one machine, run as an operator would: a cluster file, `keys issue`, and `node` for each node. */
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, openSync, readFileSync } from "node:fs";
@@ -10,6 +10,7 @@ import { promisify } from "node:util";
 import { importJWK, SignJWT } from "jose";
 import { nowMs } from "../client/clock.js";
 import { parseRelay, type Relay } from "../client/door.js";
+import type { Address } from "../client/wire.js";
 
 export const LAUNCHER = process.env.STAGECAST ?? fileURLToPath(new URL("../../../stagecast", import.meta.url));
 export const PORTS_PER_NODE = 8;
@@ -25,7 +26,19 @@ export interface NodeSpec {
   cell?: string;
   lane?: "a" | "b";
   spare?: boolean;
+  seats?: number;
 }
+
+export const CLIENTS = "clients";
+
+/** Where each node runs, and where the `CLIENTS` do. */
+export interface Hosts {
+  ip(node: string): string;
+  /** The words before a command that run it there. */
+  launcher(node: string): string[];
+}
+
+const LOOPBACK: Hosts = { ip: () => "127.0.0.1", launcher: () => [] };
 
 interface Exit {
   status?: number | null;
@@ -52,13 +65,14 @@ export class Cluster {
     readonly dir: string,
     readonly nodes: NodeSpec[],
     private readonly firstPort: number,
+    private readonly hosts = LOOPBACK,
   ) {
     process.on("exit", () => this.stop());
   }
 
   async create(): Promise<void> {
     const tables = this.nodes.map((node) => {
-      const keys = { ...node, machine: node.name, address: `127.0.0.1:${this.port(node.name)}` };
+      const keys = { ...node, machine: node.name, address: `${this.hosts.ip(node.name)}:${this.port(node.name)}` };
       return ["[[node]]", ...Object.entries(keys).map(([key, value]) => `${key} = ${JSON.stringify(value)}`)].join(
         "\n",
       );
@@ -82,6 +96,11 @@ export class Cluster {
     return this.firstPort + PORTS_PER_NODE * this.nodes.findIndex((node) => node.name === name);
   }
 
+  /** A node's first port, or one above it. */
+  address(name: string, offset = 0): Address {
+    return { host: this.hosts.ip(name), port: this.port(name) + offset };
+  }
+
   named(role: NodeRole, cell?: string): string[] {
     return this.nodes
       .filter((node) => node.roles.includes(role) && (!cell || node.cell === cell))
@@ -100,10 +119,11 @@ export class Cluster {
   }
 
   /** Runs a `stagecast` command, which ends with this process at the latest. */
-  spawn(log: string, args: string[], stdout?: "pipe"): ChildProcess {
+  spawn(log: string, args: string[], stdout?: "pipe", host = CLIENTS): ChildProcess {
     const file = openSync(join(this.dir, "logs", `${log}.log`), "a");
     const env = { STAGECAST_JAVA_OPTS: JAVA_OPTIONS, ...process.env, STAGECAST_DIR: this.dir };
-    const child = spawn(LAUNCHER, args, { env, stdio: ["ignore", stdout ?? file, file] });
+    const [command = "", ...words] = [...this.hosts.launcher(host), LAUNCHER, ...args];
+    const child = spawn(command, words, { env, stdio: ["ignore", stdout ?? file, file] });
     closeSync(file);
     this.children.add(child);
     child.on("exit", () => this.children.delete(child));
@@ -113,7 +133,7 @@ export class Cluster {
   /** Starts nodes, and waits until they are ready. */
   async start(names: string[]): Promise<void> {
     for (const name of names) {
-      const child = this.spawn(name, ["node", name]);
+      const child = this.spawn(name, ["node", name], undefined, name);
       this.running.set(name, child);
       child.on("exit", () => {
         if (!child.killed && !this.leaving.delete(name)) this.crashed.push(name);
@@ -165,7 +185,7 @@ export class Cluster {
 
   private async get(name: string, path: string): Promise<string | undefined> {
     try {
-      const response = await fetch(`http://127.0.0.1:${this.port(name) + 1}/${path}`, {
+      const response = await fetch(`http://${this.hosts.ip(name)}:${this.port(name) + 1}/${path}`, {
         signal: AbortSignal.timeout(2000),
       });
       const body = await response.text();

@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Api } from "./api.js";
 import { type Cluster, type NodeSpec, until } from "./cluster.js";
+import type { Namespaces } from "./namespaces.js";
 import type { Random } from "./random.js";
 import { stayers } from "./record.js";
 import type { Show } from "./show.js";
@@ -31,6 +32,8 @@ export const NODES: NodeSpec[] = [
 
 export interface Stage {
   cluster: Cluster;
+  /** Only in a script that is `networked`. */
+  network: Namespaces;
   api: Api;
   show: Show;
   room: string;
@@ -56,7 +59,7 @@ export const controlNodes = (cluster: Cluster): string[] => [
   ...cluster.named("directory"),
 ];
 
-async function slotHolders({ api }: Stage): Promise<string[]> {
+export async function slotHolders({ api }: Stage): Promise<string[]> {
   let holders: string[] = [];
   await until("every slot to have a broker", async () => {
     holders = (await api.get<{ slots: { broker: string }[] }>("/v1/cluster")).slots.map((slot) => slot.broker);
@@ -91,7 +94,7 @@ export const registryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster
 export const directoryLeader: Target = ({ cluster }) => leaderOf(cluster, cluster.named("directory", "cell-1"));
 const allControl: Target = ({ cluster }) => controlNodes(cluster);
 const brokerAndLeader: Target = async (stage) => [...(await broker(stage)), ...(await registryLeader(stage))];
-const wholeCell: Target = ({ cluster, random }) => {
+export const wholeCell: Target = ({ cluster, random }) => {
   const cell = random.pick(CELLS);
   return cluster.nodes.filter((node) => node.cell === cell).map((node) => node.name);
 };
@@ -99,7 +102,7 @@ const wholeCell: Target = ({ cluster, random }) => {
 const everybody: Exemption = ({ show }) => stayers(show.record).map(({ name }) => name);
 
 /** Listeners change cells during a run. Our own know where they sit, and the API says where the SDK's do. */
-const seatedThere: Exemption = async ({ api, room, show }, nodes) => {
+export const seatedThere: Exemption = async ({ api, room, show }, nodes) => {
   const names: string[] = [];
   for (const { name } of stayers(show.record)) {
     let server = "";
@@ -188,6 +191,13 @@ const LAST_PLAN: Plan = { name: "kill a whole cell", target: wholeCell, action: 
 
 export interface Script {
   handoff: "barrier" | "fast";
+  /** Each node has a network namespace, the roster is judged throughout, and a fault waits for the last to heal. */
+  networked?: boolean;
+  /** The limit on gaps holds through hand-offs too. */
+  judgesHandOffs?: boolean;
+  /** Of each voice server. */
+  seats?: number;
+  residents?: number;
   plans(random: Random): Plan[];
 }
 

@@ -125,6 +125,7 @@ function owedSpans(record: Record): Span[] {
 /** The same for one listener, less the faults in which it is exempt. */
 function owedTo(listener: Hearing, record: Record): Span[] {
   let spans = owedSpans(record);
+  if (record.judgesHandOffs) spans = spans.slice(0, 1).map(({ startMs }) => ({ startMs, endMs: Number.MAX_VALUE }));
   for (const fault of record.faults.filter(({ exempt }) => exempt.includes(listener.name))) {
     spans = spans.flatMap(({ startMs, endMs }) => [
       { startMs, endMs: Math.min(endMs, fault.startMs) },
@@ -139,17 +140,20 @@ function judgeGaps(record: Record, report: Report): void {
     if (exempt.length > 0) report.count(`listeners exempt: ${name}`, exempt.length);
   for (const listener of stayers(record)) {
     const owed = owedTo(listener, record);
-    const times = played(listener).map(({ atMs }) => atMs);
+    const plays = played(listener);
+    const times = plays.map(({ atMs }) => atMs);
     if (times.length === 0) report.violate("gap", listener.startMs, `${listener.name} heard nothing`);
     for (const [index, startMs] of times.entries()) {
       const silence = { startMs, endMs: times[index + 1] ?? listener.endMs };
       if (silence.endMs - startMs < 40) continue;
       const gapMs = Math.max(0, ...owed.map((span) => overlapMs(span, silence)));
+      const handOff = record.judgesHandOffs && (plays[index + 1]?.grant ?? 0) > (plays[index]?.grant ?? 0);
       report.gap(silence, listener.kind, gapMs);
+      if (handOff) report.most("longest silence at a hand-off, ms", gapMs);
       if (gapMs <= MAX_GAP_MS) continue;
       const ownMs = stalledMs(record, silence);
       const what = `${listener.name} heard nothing for ${Math.round(gapMs)} ms; the checker stalled for ${Math.round(ownMs)}`;
-      report.violate(gapMs - ownMs > MAX_GAP_MS ? "gap" : "undecided", silence.endMs, what);
+      report.violate(gapMs - ownMs > MAX_GAP_MS ? (handOff ? "hand-off" : "gap") : "undecided", silence.endMs, what);
     }
   }
 }

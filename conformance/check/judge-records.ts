@@ -24,7 +24,7 @@ export function judgeRecords(record: Record, report: Report): void {
   for (const calls of groupBy(aboutRooms, (call) => call.room).values()) judgeRoom(calls, report);
   judgeAssignments(record, report);
   judgeFinalState(record, report);
-  const known = new Set(record.listeners.map(({ name }) => name));
+  const known = new Set([...record.listeners, ...record.knocks].map(({ name }) => name));
   report.count("names seen in lists and presence", record.named.length);
   for (const name of record.named.filter((name) => !known.has(name)))
     report.violate("whole join", Number.MAX_VALUE, `${JSON.stringify(name)} was shown, and never joined`);

@@ -1,5 +1,6 @@
 /** Everything that the clients sent and got. All times are milliseconds on this process's monotonic clock. */
 import type { Verdict } from "../client/gate.js";
+import type { Reason } from "../client/wire.js";
 
 export interface Span {
   startMs: number;
@@ -37,6 +38,8 @@ export interface Hearing extends Span {
   /** `sdk` is `stagecast listen`, of which only the played frames can be seen. A visitor comes and goes. */
   kind: "resident" | "sdk" | "visitor";
   joins: Join[];
+  /** Each change of its server, where we can see that. Empty is none. */
+  seats: { atMs: number; server: string }[];
   arrivals: Arrival[];
 }
 
@@ -78,6 +81,23 @@ export interface Finding {
   documented: unknown;
 }
 
+/** One reading of the room's list and count, with the cells that each named as silent. */
+export interface Roster extends Span {
+  listed: { participant: string; server: string }[];
+  unlistedCells: string[];
+  count: number;
+  uncountedCells: string[];
+}
+
+/** A join at a server that is full. */
+export interface Knock {
+  name: string;
+  atMs: number;
+  answer: Reason | "welcome" | "busy" | "none";
+  /** Datagrams, whether or not it could open them. */
+  audio: number;
+}
+
 export interface RoomEvent {
   type: string;
   room: string;
@@ -86,6 +106,8 @@ export interface RoomEvent {
 export interface Record {
   /** The room with the audio. */
   room: string;
+  /** Audio is owed through hand-offs too, since no speaker stops before it has lost the floor. */
+  judgesHandOffs: boolean;
   sent: Sent[];
   listeners: Hearing[];
   calls: Call[];
@@ -96,6 +118,8 @@ export interface Record {
   mishaps: string[];
   /** Everybody whom a list of listeners or a presence event has named. */
   named: string[];
+  rosters: Roster[];
+  knocks: Knock[];
   findings: Finding[];
   /** What the API showed once all had settled. */
   final?: { listed: string[]; count: number; events: RoomEvent[] };

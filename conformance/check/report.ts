@@ -1,5 +1,6 @@
 import { judgeAudio } from "./judge-audio.js";
 import { judgeRecords } from "./judge-records.js";
+import { judgeSeats } from "./judge-seats.js";
 import { groupBy, type Hearing, type Record, type Span } from "./record.js";
 
 /** README.md says what each means. */
@@ -11,11 +12,13 @@ export type Promised =
   | "bytes"
   | "age"
   | "gap"
+  | "hand-off"
   | "floor"
   | "speaker fence"
   | "broker fence"
   | "latency"
   | "whole join"
+  | "listing"
   | "first frame"
   | "delivery"
   | "stale audio"
@@ -39,6 +42,7 @@ export class Report {
     for (const mishap of record.mishaps) this.violate("recovery", Number.MAX_VALUE, mishap);
     judgeAudio(record, this);
     judgeRecords(record, this);
+    judgeSeats(record, this);
   }
 
   violate(promise: Promised, atMs: number, what: string): void {

@@ -3,9 +3,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { nowMs } from "../client/clock.js";
 import { Api, roomPath } from "./api.js";
 import { Cluster, until } from "./cluster.js";
-import { CELLS, controlNodes, NODES, type Script, type Stage, takeImages } from "./faults.js";
+import { CELLS, controlNodes, NODES, type Script, type Stage, slotHolders, takeImages } from "./faults.js";
+import type { Namespaces } from "./namespaces.js";
 import { Random } from "./random.js";
-import { played, type Record, type RoomEvent, stayers } from "./record.js";
+import { played, type Record, type RoomEvent, type Roster, stayers } from "./record.js";
 import { Show } from "./show.js";
 
 const ROOM = "Finale été/決勝 100%";
@@ -20,11 +21,22 @@ interface Named {
   participant: string;
 }
 
+interface Listing {
+  listeners: Roster["listed"];
+  silent_cells: string[];
+}
+
+interface Counts {
+  listeners: number;
+  silent_cells: string[];
+}
+
 class Run {
   private readonly show: Show;
   private readonly rooms: string[] = [ROOM];
   private readonly visits: Promise<void>[] = [];
   private holder = "";
+  private granted: Promise<unknown> = Promise.resolve();
   private cursor = "";
   private busy = true;
 
@@ -32,9 +44,11 @@ class Run {
     private readonly seed: number,
     private readonly script: Script,
     private readonly cluster: Cluster,
+    private readonly network: Namespaces,
     private readonly api: Api,
   ) {
     this.show = new Show(cluster, api, ROOM);
+    this.show.record.judgesHandOffs = script.judgesHandOffs ?? false;
   }
 
   async play(): Promise<Record> {
@@ -50,6 +64,7 @@ class Run {
         this.repeat("visitors", 400, (random) => this.visits.push(this.visit(random))),
         this.repeat("roster", 1000, () => this.noteNames()),
       ];
+      if (this.script.networked) chores.push(this.repeat("lister", 500, () => this.noteRoster()));
       await sleep(HEALTHY_MS);
       await this.injectFaults();
       this.busy = false;
@@ -73,7 +88,7 @@ class Run {
     await this.handOff(new Random(`${this.seed} first`));
     for (const cell of CELLS) {
       this.show.addSdkListener(`sdk-${cell}`, cell);
-      for (let n = 0; n < RESIDENTS / CELLS.length; n++)
+      for (let n = 0; n < (this.script.residents ?? RESIDENTS) / CELLS.length; n++)
         await this.show.addListener(`fan-${cell}-${n}`, "resident", cell);
     }
     await until("everybody to hear", () => this.show.record.listeners.every((listener) => played(listener).length > 0));
@@ -89,7 +104,8 @@ class Run {
 
   private handOff(random: Random): Promise<unknown> {
     this.holder = random.pick(SPEAKERS.filter((name) => name !== this.holder));
-    return this.api.grant(ROOM, this.holder);
+    this.granted = this.api.grant(ROOM, this.holder);
+    return this.granted;
   }
 
   /** A room's life, with a race for the floor and a late repeat of a grant that has been overtaken. */
@@ -121,15 +137,36 @@ class Run {
     record.named = [...new Set([...record.named, ...names, ...(await this.listed())])];
   }
 
+  private listing(): Promise<Listing> {
+    return this.api.get(`${roomPath(ROOM)}/listeners?limit=200`);
+  }
+
+  private counts(): Promise<Counts> {
+    return this.api.get(`${roomPath(ROOM)}/counts`);
+  }
+
   private async listed(): Promise<string[]> {
-    const page = await this.api.get<{ listeners: Named[] }>(`${roomPath(ROOM)}/listeners?limit=200`);
-    return page.listeners.map(({ participant }) => participant);
+    return (await this.listing()).listeners.map(({ participant }) => participant);
+  }
+
+  private async noteRoster(): Promise<void> {
+    const startMs = nowMs();
+    const [listing, counts] = await Promise.all([this.listing(), this.counts()]);
+    this.show.record.rosters.push({
+      startMs,
+      endMs: nowMs(),
+      listed: listing.listeners,
+      unlistedCells: listing.silent_cells,
+      count: counts.listeners,
+      uncountedCells: counts.silent_cells,
+    });
   }
 
   private async injectFaults(): Promise<void> {
-    const { cluster, api } = this;
+    const { cluster, network, api } = this;
     const random = new Random(`${this.seed} faults`);
-    const stage: Stage = { cluster, api, show: this.show, room: ROOM, random, handOff: () => this.handOff(random) };
+    const handOff = () => this.handOff(random);
+    const stage: Stage = { cluster, network, api, show: this.show, room: ROOM, random, handOff };
     for (const { name, target, action, exempt, unheard = false } of this.script.plans(random)) {
       const nodes = await target(stage);
       const listeners = (await exempt?.(stage, nodes)) ?? [];
@@ -139,6 +176,7 @@ class Run {
       await action(stage, nodes);
       for (const member of controlNodes(cluster))
         await until(`${member} to catch up`, () => cluster.flag(member, "log_caught_up"));
+      if (this.script.networked) await this.healed(stage);
       if (exempt) await until("everybody to hear again", () => this.everybodyHears());
       fault.endMs = nowMs();
       await sleep(BETWEEN_FAULTS_MS / 2);
@@ -146,6 +184,18 @@ class Run {
       // Audio is not owed just after a hand-off, which would hide the start of the next fault's gap.
       await sleep(BETWEEN_FAULTS_MS / 2);
     }
+  }
+
+  /** A healed node never stopped being ready, so ask for all that the next fault needs to be a single one. */
+  private async healed(stage: Stage): Promise<void> {
+    await this.granted;
+    await slotHolders(stage);
+    await until("every node to be up", async () => {
+      const { nodes } = await this.api.get<{ nodes: { health: string }[] }>("/v1/cluster");
+      return nodes.every(({ health }) => health === "up");
+    });
+    const own = stayers(this.show.record).flatMap(({ name }) => this.show.listeners.get(name) ?? []);
+    await until("every listener to have a standby", () => own.every(({ server, standby }) => server && standby));
   }
 
   private everybodyHears(): boolean {
@@ -158,7 +208,7 @@ class Run {
     const { api } = this;
     const { record } = this.show;
     const listed = await this.listed();
-    const counts = await api.get<{ listeners: number }>(`${roomPath(ROOM)}/counts`);
+    const counts = await this.counts();
     const { cells } = await api.get<{ cells: { canary: string; listeners: number }[] }>("/v1/cluster");
     this.show.expect(
       "the canaries",
@@ -184,11 +234,20 @@ class Run {
   }
 }
 
-export async function run(seed: number, script: Script, dir: string, firstPort: number): Promise<Record> {
-  const cluster = new Cluster(dir, NODES, firstPort);
+export async function run(
+  seed: number,
+  script: Script,
+  dir: string,
+  firstPort: number,
+  network: Namespaces,
+): Promise<Record> {
+  const { seats, networked } = script;
+  const nodes = NODES.map((node) => (seats && node.roles.includes("voice") ? { ...node, seats } : node));
+  const cluster = new Cluster(dir, nodes, firstPort, networked ? network : undefined);
   try {
     await cluster.create();
-    return await new Run(seed, script, cluster, new Api(cluster, await cluster.token("backend", "admin"))).play();
+    const api = new Api(cluster, await cluster.token("backend", "admin"));
+    return await new Run(seed, script, cluster, network, api).play();
   } finally {
     cluster.stop();
   }

@@ -28,6 +28,13 @@ export class Show {
   private readonly sentByPayload = new Map<string, Sent>();
   private readonly ticker = setInterval(() => this.tick(), 4);
   private readonly firstKey: Buffer;
+  private noteSeats(atMs: number): void {
+    for (const { name, seats } of this.record.listeners) {
+      const server = this.listeners.get(name)?.server ?? "";
+      if (server !== (seats.at(-1)?.server ?? "")) seats.push({ atMs, server });
+    }
+  }
+
   private tickedMs = nowMs();
   private slot = 0;
 
@@ -39,6 +46,7 @@ export class Show {
     this.firstKey = cluster.relay.key;
     this.record = {
       room,
+      judgesHandOffs: false,
       sent: [],
       listeners: [],
       calls: api.calls,
@@ -46,6 +54,8 @@ export class Show {
       stalls: [],
       mishaps: [],
       named: [],
+      rosters: [],
+      knocks: [],
       findings: [],
     };
   }
@@ -121,7 +131,7 @@ export class Show {
   }
 
   private hearing(name: string, kind: Hearing["kind"]): Hearing {
-    const hearing = { name, kind, startMs: nowMs(), endMs: Number.MAX_VALUE, joins: [], arrivals: [] };
+    const hearing = { name, kind, startMs: nowMs(), endMs: Number.MAX_VALUE, joins: [], seats: [], arrivals: [] };
     this.record.listeners.push(hearing);
     return hearing;
   }
@@ -132,6 +142,7 @@ export class Show {
     this.tickedMs = now;
     if (Math.floor(now / FRAME_MS) === this.slot) return;
     this.slot = Math.floor(now / FRAME_MS);
+    this.noteSeats(now);
     for (const [name, speaker] of this.speakers) {
       const payload = randomBytes(PAYLOAD_BYTES).fill(OPUS_TOC, 0, 1);
       const frame = speaker.offer(payload, this.slot * FRAME_MS * 1000, FRAME_MS * 1000);

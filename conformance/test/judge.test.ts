@@ -1,7 +1,7 @@
 /** The judge passes a clean record, and names each violation that is planted in it. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Arrival, Call, Hearing, Record } from "../check/record.js";
+import type { Arrival, Call, Hearing, Knock, Record, Roster } from "../check/record.js";
 import { type Promised, Report } from "../check/report.js";
 
 const floor = (grant: number, speaker: string) => ({ cells: [], floor: { grant, speaker, pending: false } });
@@ -23,6 +23,17 @@ function call(kind: Call["kind"], startMs: number, rest: Partial<Call>): Call {
 const fault = (unheard: boolean) => ({ name: "", nodes: [], startMs: 390, endMs: 500, exempt: [], unheard });
 const deadCell = (exempt: string[]) => ({ ...fault(false), endMs: 1200, exempt });
 
+const roster = (names: string[], rest: Partial<Roster> = {}): Roster => ({
+  startMs: 1000,
+  endMs: 1010,
+  listed: names.map((participant) => ({ participant, server: "voice-1" })),
+  unlistedCells: [],
+  count: 2,
+  uncountedCells: [],
+  ...rest,
+});
+const knock = (answer: Knock["answer"], audio: number): Knock => ({ name: "knock", atMs: 1000, answer, audio });
+
 /** Ana speaks until second 2 under grant 5, and Bo from 2.1 to 4 under grant 7. Lane A's broker changes at second 1. */
 function clean() {
   const sent = Array.from({ length: 200 }, (_, n) => ({
@@ -37,6 +48,7 @@ function clean() {
     startMs: 0,
     endMs: 4000,
     joins: [{ atMs: 0, cell: "cell-1", generation: 9 }],
+    seats: [{ atMs: -10_000, server: "voice-1" }],
     arrivals: sent.map(({ atMs, grant, sequence, checksum }) => {
       return { atMs: atMs + 5, grant, sequence, checksum, lane: 0, brokerEpoch: atMs < 1000 ? 1 : 6, verdict: "play" };
     }),
@@ -52,6 +64,7 @@ function clean() {
   const fan = listener("fan");
   const record: Record = {
     room: "final",
+    judgesHandOffs: false,
     sent,
     listeners: [fan, listener("other")],
     calls,
@@ -59,6 +72,8 @@ function clean() {
     stalls: [],
     mishaps: [],
     named: ["fan"],
+    rosters: [],
+    knocks: [],
     findings: [],
     final,
   };
@@ -69,7 +84,14 @@ function clean() {
     fan.arrivals.push({ ...original, ...changes });
     fan.arrivals.sort((a, b) => a.atMs - b.atMs);
   };
-  return { record, calls, final, fan, change, repeat };
+  /** Bo's first word comes this long after Ana's last, and the grant's answer just before. */
+  const slowHandOff = (silenceMs: number, judgesHandOffs: boolean) => {
+    const firstMs = 1980 + silenceMs;
+    Object.assign(calls[2] ?? {}, { endMs: firstMs - 10 });
+    fan.arrivals = fan.arrivals.filter(({ atMs }) => atMs < 2000 || atMs > firstMs);
+    record.judgesHandOffs = judgesHandOffs;
+  };
+  return { slowHandOff, record, calls, final, fan, change, repeat };
 }
 
 type Plant = (parts: ReturnType<typeof clean>) => unknown;
@@ -181,6 +203,54 @@ const PLANTS: [string, Promised[], Plant][] = [
     ["as documented"],
     ({ record }) => record.findings.push({ atMs: 0, what: "a long name", got: 201, documented: 400 }),
   ],
+  ["a hand-off with 480 ms of silence", [], ({ slowHandOff }) => slowHandOff(480, true)],
+  ["a hand-off with 520 ms of silence", ["hand-off"], ({ slowHandOff }) => slowHandOff(520, true)],
+  ["the same where hand-offs are not timed", [], ({ slowHandOff }) => slowHandOff(520, false)],
+  [
+    "a holder who is cut while a grant is pending, and heard again",
+    ["gap"],
+    ({ calls, fan, record }) => [
+      Object.assign(calls[2] ?? {}, { startMs: 1000 }),
+      fan.arrivals.splice(55, 30),
+      Object.assign(record, { judgesHandOffs: true }),
+    ],
+  ],
+  ["a full roster", [], ({ record }) => record.rosters.push(roster(["fan", "other"]))],
+  ["a listener who is unlisted for a while", ["listing"], ({ record }) => record.rosters.push(roster(["other"]))],
+  [
+    "an empty roster that names the silent cell",
+    [],
+    ({ record }) =>
+      record.rosters.push(roster([], { count: 0, unlistedCells: ["cell-1"], uncountedCells: ["cell-1"] })),
+  ],
+  [
+    "an empty list that names another cell",
+    ["listing"],
+    ({ record }) => record.rosters.push(roster([], { unlistedCells: ["cell-2"] })),
+  ],
+  [
+    "a listener who is unlisted just after a failover",
+    [],
+    ({ fan, record }) => [fan.seats.push({ atMs: 500, server: "voice-2" }), record.rosters.push(roster(["other"]))],
+  ],
+  ["a low count", ["listing"], ({ record }) => record.rosters.push(roster(["fan", "other"], { count: 1 }))],
+  ["a listener listed twice", ["listing"], ({ record }) => record.rosters.push(roster(["fan", "fan", "other"]))],
+  [
+    "a newcomer who is listed and never acknowledged",
+    ["whole join"],
+    ({ fan, record }) => [
+      record.listeners.push({ ...fan, name: "new", kind: "visitor", endMs: 12_000, joins: [], arrivals: [] }),
+      record.rosters.push(roster(["fan", "other", "new"])),
+    ],
+  ],
+  ["a whole refusal", [], ({ record }) => record.knocks.push(knock("OVERLOADED", 0))],
+  ["a refusal with audio", ["whole join"], ({ record }) => record.knocks.push(knock("OVERLOADED", 1))],
+  [
+    "a refusal that is listed",
+    ["whole join"],
+    ({ record }) => [record.knocks.push(knock("busy", 0)), record.named.push("knock")],
+  ],
+  ["a full server that says nothing", ["as documented"], ({ record }) => record.knocks.push(knock("none", 0))],
   ["a node that crashed", ["recovery"], ({ record }) => record.mishaps.push("voice-1 ended by itself")],
 ];
 
