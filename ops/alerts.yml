@@ -52,6 +52,14 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.cell }} takes no new listeners; those seated hear on"}
+      - alert: GroupWaitsForMember
+        expr: max by (role, cell, kind) (stagecast_log_waits_for) == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            The {{ $labels.role }} takes no writes until {{ $labels.kind }} answers. If you cannot start it, run:
+            stagecast records stop-waiting{{ if eq $labels.role "directory" }} --cell {{ $labels.cell }}{{ end }}
       - alert: HandOffStuck
         expr: max(min_over_time(stagecast_barriers_pending[20s])) > 0
         for: 20s

@@ -3,11 +3,13 @@ package com.stagecast.relay.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Memory;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.gate.Standing.Disk;
 import com.stagecast.relay.raft.net.Call;
+import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.DataDirectory;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -65,6 +68,13 @@ final class Engine implements AutoCloseable {
     /** Completes with the first sign that this life cannot go on. */
     final CompletableFuture<Throwable> fault = new CompletableFuture<>();
 
+    final CensusTaker census;
+
+    /** The followers that have all that this leader had a moment ago. */
+    volatile Set<String> keepingPace = Set.of();
+
+    private final Caller caller;
+    private final Consultations consultations;
     private final Setup setup;
     private final DataDirectory directory;
     private final RaftServer server;
@@ -77,11 +87,15 @@ final class Engine implements AutoCloseable {
             DataDirectory directory,
             Replica replica,
             Proposals proposals,
+            Consultations consultations,
             Supplier<CompletableFuture<byte[]>> backup)
             throws IOException {
         this.setup = setup;
         this.directory = directory;
         this.gate = gate;
+        this.consultations = consultations;
+        caller = new Caller(tls);
+        census = new CensusTaker(caller, setup.impairment(), setup.seeds());
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, tls);
@@ -95,6 +109,12 @@ final class Engine implements AutoCloseable {
                                 this::answerCensus,
                                 Call.VACANCY,
                                 this::answerIfLeaderless,
+                                Call.CANDIDACY,
+                                this::answerIfElectable,
+                                Call.REPORT,
+                                asker -> answerCensus(asker).thenCompose(_ -> consultations.report()),
+                                Call.STOP_WAITING,
+                                this::stopWaiting,
                                 Call.SET_MEMBERS,
                                 this::setMembers,
                                 Call.BACKUP,
@@ -201,6 +221,12 @@ final class Engine implements AutoCloseable {
                 .toList();
     }
 
+    List<Member> fellows() {
+        return members().stream()
+                .filter(member -> !member.name().equals(setup.name()))
+                .toList();
+    }
+
     TermIndex lastSynced() {
         return orSnapshot(log().getTermIndex(log().getFlushIndex()));
     }
@@ -238,6 +264,19 @@ final class Engine implements AutoCloseable {
                 : CompletableFuture.failedFuture(new IOException(setup.name() + " has not lost its leader"));
     }
 
+    private CompletableFuture<byte[]> answerIfElectable(byte[] asker) {
+        return consultations
+                .reachesMajority(this)
+                .thenCompose(reaches -> reaches && gate.isCaughtUp()
+                        ? answerCensus(asker)
+                        : CompletableFuture.failedFuture(new IOException(setup.name() + " could not win a vote")));
+    }
+
+    private CompletableFuture<byte[]> stopWaiting(byte[] asker) {
+        gate.vouchForDisks();
+        return answerCensus(asker);
+    }
+
     private CompletableFuture<byte[]> setMembers(byte[] request) {
         List<RaftPeer> members = peers(new Reader(request).list(Member::read));
         return attempt(() -> server.setConfigurationAsync(new SetConfigurationRequest(
@@ -271,6 +310,7 @@ final class Engine implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        caller.close();
         server.close();
         // If Ratis had begun to close by itself, that call does not wait for it to let go of the files.
         for (int i = 0; i < CLOSE_POLLS && info().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {

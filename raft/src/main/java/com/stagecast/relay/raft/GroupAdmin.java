@@ -2,6 +2,7 @@ package com.stagecast.relay.raft;
 
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.raft.gate.Census;
 import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Call;
@@ -22,6 +23,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 /** An operator's calls to a running group, made with the identity of one of its members. */
 public final class GroupAdmin implements AutoCloseable {
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(5);
+    private static final Duration ASK_AGAIN = Duration.ofMillis(200);
     private static final Duration COMMAND_LIMIT = Duration.ofMinutes(2);
 
     private final Group group;
@@ -46,6 +48,43 @@ public final class GroupAdmin implements AutoCloseable {
         callLeader(
                 Call.SET_MEMBERS,
                 new Writer().list(members, (out, member) -> member.write(out)).toBytes());
+    }
+
+    /** What an operator types for {@link #stopWaiting}. */
+    public static String stopWaitingCommand(Group group) {
+        return "stagecast records stop-waiting" + (group.cell().isEmpty() ? "" : " --cell " + group.cell());
+    }
+
+    /**
+     * Has the members that answer go on without the others, and returns the names of those once there is a leader. It
+     * loses nothing unless a disk was rolled back, and the others may come back at any time.
+     */
+    public List<String> stopWaiting() throws IOException, InterruptedException {
+        List<Standing> answers = status();
+        if (answers.isEmpty()) {
+            throw new IOException("no member of " + group.name() + " answers");
+        }
+        Census census = new Census(answers.getFirst(), answers.subList(1, answers.size()));
+        if (!census.hasWholeMajority()) {
+            throw new IOException("the members that answer with their data whole are no majority of " + group.name()
+                    + ". Start more of them, or see `stagecast records recover`, which may lose writes");
+        }
+        List<Member> answering = members.stream()
+                .filter(member -> !census.silent().contains(member.name()))
+                .toList();
+        CensusTaker taker = new CensusTaker(caller, Impairment.NONE, answering);
+        long startNs = System.nanoTime();
+        while (!isLed(taker.ask(answering, Call.STOP_WAITING, "", STATUS_LIMIT))) {
+            if (System.nanoTime() - startNs > COMMAND_LIMIT.toNanos()) {
+                throw new IOException(group.name() + " still has no leader; its members' logs say what they wait for");
+            }
+            Thread.sleep(ASK_AGAIN);
+        }
+        return census.silent();
+    }
+
+    private static boolean isLed(List<Standing> answers) {
+        return answers.stream().anyMatch(Standing::leads) && answers.stream().allMatch(Standing::caughtUp);
     }
 
     /** All that the group had acknowledged when this was called. */

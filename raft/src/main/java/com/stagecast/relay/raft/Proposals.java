@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.raft.store.DataDirectory;
@@ -28,13 +29,15 @@ final class Proposals implements ReplicatedLog {
     private final Env env;
     private final Supplier<@Nullable Engine> running;
     private final Executor submitter;
+    private final Fellows fellows;
     private final ClientId client = ClientId.randomId();
     private final Map<Long, Pending> pending = new HashMap<>();
     private long bytesInFlight;
     private long nextCall;
 
     /** @param submitter one thread, which keeps commands in order and may block on Ratis's locks */
-    Proposals(Env env, Supplier<@Nullable Engine> running, Executor submitter) {
+    Proposals(Env env, Supplier<@Nullable Engine> running, Executor submitter, Fellows fellows) {
+        this.fellows = fellows;
         this.env = env;
         this.running = running;
         this.submitter = submitter;
@@ -98,5 +101,10 @@ final class Proposals implements ReplicatedLog {
     public @Nullable String leader() {
         Engine engine = running.get();
         return engine == null ? null : engine.leader();
+    }
+
+    @Override
+    public Fellows fellows() {
+        return fellows;
     }
 }

@@ -53,6 +53,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     private final Counter faults;
     private final ExecutorService submitter;
     private final Proposals proposals;
+    private final Consultations consultations;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CountDownLatch closing = new CountDownLatch(1);
     private volatile @Nullable Engine running;
@@ -86,7 +87,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         this.setup = setup;
         faults = setup.counters().get("log_faults_total"); // there from the start, so that an alert sees its first rise
         submitter = Executors.newSingleThreadExecutor(thread("submit").factory());
-        proposals = new Proposals(env, () -> running, submitter);
+        consultations = new Consultations(env, setup, () -> running);
+        proposals = new Proposals(env, () -> running, submitter, consultations);
     }
 
     /** Returns at once. The state is first touched by a task that is posted to its machine. */
@@ -150,12 +152,13 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             Gate gate = memory.gateFor(repair(directory).last(), setup.tuning().gate());
             requireFreePort();
-            try (Engine engine = new Engine(setup, gate, tls, directory, state, proposals, () -> backup(state))) {
+            try (Engine engine =
+                    new Engine(setup, gate, tls, directory, state, proposals, consultations, () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {
                     new Upkeep(setup, engine, state, directory)
-                            .run(tls, () -> keys.current().equals(keysInForce));
+                            .run(() -> keys.current().equals(keysInForce));
                 }
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
                     throw new IOException(engine.fault.join());

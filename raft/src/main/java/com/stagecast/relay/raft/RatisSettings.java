@@ -48,6 +48,8 @@ final class RatisSettings {
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(settings, ms(ELECTION_MAX_MS));
         // By default, a pause of a minute closes the server.
         RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        // A newcomer answers nothing until it has passed its gate, and by default has three election timeouts for that.
+        RaftServerConfigKeys.setStagingTimeout(settings, TimeDuration.valueOf(20, TimeUnit.SECONDS));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(settings, true);
     }
 

@@ -2,7 +2,6 @@ package com.stagecast.relay.raft;
 
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.raft.gate.CensusTaker;
-import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.store.DataDirectory;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import org.apache.ratis.grpc.GrpcTlsConfig;
+import java.util.stream.Collectors;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +32,8 @@ final class Upkeep {
     private final DataDirectory directory;
     private final long startNs = System.nanoTime();
     private long followersHadIndex = -1;
+    private long hadIndex = -1;
+    private List<String> awaited = List.of();
     private long ticks;
 
     Upkeep(Setup setup, Engine engine, Replica replica, DataDirectory directory) {
@@ -43,20 +44,21 @@ final class Upkeep {
     }
 
     /** Returns when the engine has a fault, or is no longer wanted. */
-    void run(GrpcTlsConfig tls, BooleanSupplier wanted) throws IOException, InterruptedException {
-        try (Caller caller = new Caller(tls)) {
-            CensusTaker census = new CensusTaker(caller, setup.impairment(), setup.seeds());
-            catchUp(census, wanted);
-            Thread succession = Thread.ofPlatform()
-                    .daemon()
-                    .name(setup.name() + "-log-succession")
-                    .start(new Succession(setup, engine, census));
-            try {
-                tend(wanted);
-            } finally {
-                succession.interrupt();
-                succession.join();
-            }
+    void run(BooleanSupplier wanted) throws IOException, InterruptedException {
+        try {
+            catchUp(engine.census, wanted);
+        } finally {
+            publishAwaited(List.of());
+        }
+        Thread succession = Thread.ofPlatform()
+                .daemon()
+                .name(setup.name() + "-log-succession")
+                .start(new Succession(setup, engine, engine.census));
+        try {
+            tend(wanted);
+        } finally {
+            succession.interrupt();
+            succession.join();
         }
     }
 
@@ -65,6 +67,7 @@ final class Upkeep {
             compact();
             List<FollowerInfo> followers = engine.transport.followers();
             handOverIfSlow(followers);
+            notePace(followers);
             if (++ticks % (REDIAL_AFTER_MS / TICK_MS) == 0) {
                 followers.stream()
                         .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > REDIAL_AFTER_MS)
@@ -78,12 +81,16 @@ final class Upkeep {
         while (!engine.gate.isCaughtUp()) {
             Duration uptime = Duration.ofNanos(System.nanoTime() - startNs);
             engine.gate.onCensus(census.take(engine.standing()), uptime);
+            publishAwaited(engine.gate.awaited());
             if (uptime.compareTo(remindAt) > 0) {
                 LOG.warn(
-                        "{} of {} is waiting for {}",
+                        "{} of {} is waiting for {}{}",
                         setup.name(),
                         setup.group().name(),
-                        engine.gate.waitingFor());
+                        engine.gate.waitingFor(),
+                        awaited.isEmpty()
+                                ? ""
+                                : ". If that cannot come, run `" + GroupAdmin.stopWaitingCommand(setup.group()) + "`");
                 remindAt = uptime.plus(REMIND_EVERY);
             }
             if (!wanted.getAsBoolean() || !pause(uptime.compareTo(REMIND_EVERY) < 0 ? CENSUS_GAP_MS : TICK_MS)) {
@@ -124,6 +131,24 @@ final class Upkeep {
         } else {
             followersHadIndex = bestFirst.get(majority - 1).getMatchIndex();
         }
+    }
+
+    private void notePace(List<FollowerInfo> followers) {
+        engine.keepingPace = followers.stream()
+                .filter(follower -> follower.getMatchIndex() >= hadIndex)
+                .map(follower -> follower.getId().toString())
+                .collect(Collectors.toSet());
+        hadIndex = engine.log().getFlushIndex();
+    }
+
+    private void publishAwaited(List<String> members) {
+        awaited.stream()
+                .filter(member -> !members.contains(member))
+                .forEach(member ->
+                        setup.counters().get("log_waits_for:" + member).set(0));
+        members.forEach(
+                member -> setup.counters().get("log_waits_for:" + member).set(1));
+        awaited = members;
     }
 
     /** Returns whether the engine is still sound. */

@@ -44,6 +44,45 @@ class OperatorTest {
     }
 
     @Test
+    void namesTheMemberThatItWaitsForAndGoesOnWithoutItWhenTold() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            List<String> lines = group.settledLines();
+            group.stop("m2");
+            group.stop("m1");
+            TestMember waiting = group.start("m1");
+            TestGroup.await("the wait to show", () -> waiting.counter("log_waits_for:m2") == 1);
+            assertThat(group.electsSoon()).isFalse();
+
+            try (GroupAdmin admin = group.admin()) {
+                assertThat(admin.stopWaiting()).containsExactly("m2");
+            }
+
+            assertThat(waiting.counter("log_waits_for:m2")).isZero();
+            group.write("without");
+            assertThat(group.startAll().settledLines())
+                    .containsSequence(lines)
+                    .contains("without")
+                    .doesNotContain(Ledger.RECOVERED);
+        }
+    }
+
+    @Test
+    void doesNotStopWaitingForAMemberThatMayHoldWhatAWipedDiskLost() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.settledLines();
+            group.stop("m2");
+            group.stop("m1");
+            Disks.wipe(group.disk("m1"));
+            group.start("m1");
+            TestGroup.await("both to answer", () -> group.status().size() == 2);
+
+            try (GroupAdmin admin = group.admin()) {
+                assertThatThrownBy(admin::stopWaiting).hasMessageContaining("stagecast records recover");
+            }
+        }
+    }
+
+    @Test
     void staysDownWithMostDisksGoneUntilItIsRecovered() throws IOException {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             List<String> lines = group.settledLines();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.secure.Certificate;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.ratis.util.NetUtils;
 
@@ -48,6 +50,7 @@ final class TestMember implements Impairment, AutoCloseable {
         keys = new Keyring(new Provision(identity(CLUSTER_KEY, name, GROUP), new byte[0], new byte[0]));
         member = new RaftMember(env, keys, setup);
         log = env.ask(() -> member.open(ledger));
+        env.post(() -> log.fellows().answerWith(() -> ("from " + name).getBytes(UTF_8)));
     }
 
     static Identity identity(SigningKey clusterKey, String name, Group group) {
@@ -61,6 +64,10 @@ final class TestMember implements Impairment, AutoCloseable {
         CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         env.post(() -> log.submit(command.getBytes(UTF_8), outcome::complete));
         return outcome;
+    }
+
+    void consult(Consumer<Fellows> how) {
+        env.post(() -> how.accept(log.fellows()));
     }
 
     boolean leads() {

@@ -114,6 +114,20 @@ public final class RecordsCommand {
         out().println("The members of " + target.group().name() + " are now " + names + ".");
     }
 
+    @Command(
+            name = "stop-waiting",
+            description = {
+                "Have a group that waits for a dead member go on without it.",
+                "Do not use it if a running member's disk was put back from an image: that may lose writes."
+            })
+    void stopWaiting(@Mixin Target target) throws IOException, InterruptedException {
+        try (GroupAdmin admin = target.connect()) {
+            List<String> absent = admin.stopWaiting();
+            out().println(target.group().name() + " has a leader"
+                    + (absent.isEmpty() ? "." : ", and goes on without " + String.join(", ", absent) + "."));
+        }
+    }
+
     @Command(description = "Save all that a running group has acknowledged.")
     void backup(@Mixin Target target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
         if (Files.isDirectory(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {

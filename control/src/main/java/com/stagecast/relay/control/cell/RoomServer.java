@@ -4,6 +4,8 @@ import com.stagecast.relay.control.directory.Assignment;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.control.lead.Duty;
+import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * to it, and audio never waits for it.
  */
 public final class RoomServer implements Machine, CellRecords {
+    private static final Duty VOICE_SERVERS = Duty.toEachNode(Role.VOICE);
+
     private final Env env;
     private final Mesh mesh;
     private final Uplink uplink;
@@ -44,6 +48,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Committer committer;
     private final Desk desk;
     private final Upkeep upkeep;
+    private final Stewardship stewardship;
     private final Map<String, Vitals> vitalsByServer = new HashMap<>();
     private final Map<String, List<At>> notices = new LinkedHashMap<>();
     private long roundAtNs;
@@ -68,7 +73,9 @@ public final class RoomServer implements Machine, CellRecords {
         log = opener.open(directory);
         committer = new Committer(env, log);
         desk = new Desk(env, directory, committer);
-        upkeep = new Upkeep(directory, mesh.catalog(), committer);
+        stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
+        upkeep =
+                new Upkeep(directory, mesh.catalog(), committer, server -> stewardship.isCutOff(VOICE_SERVERS, server));
         mesh.on(Topic.DIRECTORY, this::onMessage);
     }
 
@@ -106,12 +113,18 @@ public final class RoomServer implements Machine, CellRecords {
         if (!notices.isEmpty()) {
             sendNotices();
         }
-        return Math.min(Math.min(roundAtNs, committer.flush(now)), mesh.onTick());
+        long next = Math.min(roundAtNs, stewardship.onTick(now));
+        return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
     }
 
     @Override
     public boolean isLeader() {
         return log.isLeader();
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return stewardship.oversees(VOICE_SERVERS);
     }
 
     @Override

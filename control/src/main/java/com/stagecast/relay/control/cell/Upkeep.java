@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * What a leader does unasked: it ends the tenures of silent servers, and clears out ended rooms and departed listeners.
@@ -26,11 +27,14 @@ final class Upkeep {
     private final Directory directory;
     private final Catalog catalog;
     private final Committer committer;
+    private final Predicate<String> isCutOff;
     private final Map<String, Integer> silentRounds = new HashMap<>();
     private final Set<Command> unfinished = new HashSet<>();
     private long roundsLed;
 
-    Upkeep(Directory directory, Catalog catalog, Committer committer) {
+    /** @param isCutOff whether a server that is silent here is heard by another member */
+    Upkeep(Directory directory, Catalog catalog, Committer committer, Predicate<String> isCutOff) {
+        this.isCutOff = isCutOff;
         this.directory = directory;
         this.catalog = catalog;
         this.committer = committer;
@@ -59,6 +63,7 @@ final class Upkeep {
     private void expireSilentServers() {
         List<Long> silent = directory.tenures().stream()
                 .filter(tenure -> silentRounds.getOrDefault(tenure.server(), 0) > SILENT_ROUNDS)
+                .filter(tenure -> !isCutOff.test(tenure.server()))
                 .map(Tenure::id)
                 .limit(MAX_IDS_PER_COMMAND)
                 .toList();

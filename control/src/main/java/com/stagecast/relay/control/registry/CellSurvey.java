@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,7 +41,7 @@ final class CellSurvey {
     private final Writer out = new Writer();
     private long checkAtNs = Long.MAX_VALUE;
 
-    /** The replies by cell, and the cells that gave none. */
+    /** The replies by cell, and the cells that gave none or could not vouch for theirs. */
     record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells) {}
 
     private final class Survey<R> {
@@ -48,6 +50,7 @@ final class CellSurvey {
         final Map<String, Question<R>> unanswered = new TreeMap<>();
         final Map<Link, ReplyParts> parts = new HashMap<>();
         final SortedMap<String, R> replies = new TreeMap<>();
+        final SortedSet<String> silent = new TreeSet<>();
         final Consumer<Replies<R>> done;
         long askAtNs;
 
@@ -61,7 +64,11 @@ final class CellSurvey {
                     ? null
                     : parts.computeIfAbsent(from, _ -> new ReplyParts()).add(in);
             if (question != null && whole != null) {
+                boolean isCurrent = whole.bool();
                 replies.put(from.cell(), question.readReply(whole));
+                if (!isCurrent) {
+                    silent.add(from.cell());
+                }
                 unanswered.remove(from.cell());
             }
         }
@@ -83,7 +90,8 @@ final class CellSurvey {
         void finishIfOver() {
             if (awaited().isEmpty() || env.nowNs() - startedNs >= TIMEOUT_NS) {
                 open.remove(nonce);
-                done.accept(new Replies<>(replies, List.copyOf(unanswered.keySet())));
+                silent.addAll(unanswered.keySet());
+                done.accept(new Replies<>(replies, List.copyOf(silent)));
             }
         }
     }

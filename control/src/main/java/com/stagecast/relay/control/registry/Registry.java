@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.lead.Duty;
+import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Read;
@@ -24,6 +26,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -49,6 +52,7 @@ public final class Registry implements Machine, Operations {
     private final CellSurvey survey;
     private final Diagnoses diagnoses;
     private final Reads reads;
+    private final Stewardship stewardship;
     private final Writer out = new Writer();
     private String leader = "";
     private boolean leading;
@@ -77,6 +81,12 @@ public final class Registry implements Machine, Operations {
                 diagnoses,
                 new ClusterView(context.self().name(), mesh, state, brokers, voters),
                 context.keys());
+        // Without the cells no barrier passes. A caller can turn to another member, and a broker can be waited out.
+        stewardship = new Stewardship(
+                context,
+                mesh,
+                log,
+                List.of(Duty.toEachCell(Role.DIRECTORY), Duty.toEachNode(Role.REGISTRY), Duty.toEachNode(Role.BROKER)));
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.on(Topic.PROPOSAL, this::onProposal);
@@ -122,7 +132,7 @@ public final class Registry implements Machine, Operations {
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         next = Math.min(next, enrolment.onTick(now, leading));
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
-        next = Math.min(next, diagnoses.onTick(now));
+        next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         if (leading) {
             next = Math.min(next, Math.min(leases.onTick(now), preflight.onTick(now)));
             next = Math.min(next, Math.min(barrier.onTick(now), tend(now)));

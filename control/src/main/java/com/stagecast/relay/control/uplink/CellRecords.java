@@ -16,6 +16,9 @@ public interface CellRecords {
     /** Whether this member speaks for the cell. The other methods are called only while it does. */
     boolean isLeader();
 
+    /** False while listeners may be coming and going on voice servers that this member does not reach. */
+    boolean isCurrent();
+
     /** How many of a room's listeners are listed. */
     long count(long room);
 

@@ -95,7 +95,7 @@ public final class Uplink {
     }
 
     private <R> void reply(Link to, long nonce, Question<R> question, R reply) {
-        question.writeReply(out.clear(), reply);
+        question.writeReply(out.clear().bool(records.isCurrent()), reply);
         ReplyParts.send(to, nonce, env.random().nextLong(), out);
     }
 }

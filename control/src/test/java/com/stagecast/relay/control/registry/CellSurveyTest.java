@@ -277,6 +277,11 @@ class CellSurveyTest {
         }
 
         @Override
+        public boolean isCurrent() {
+            return true;
+        }
+
+        @Override
         public long count(long roomId) {
             return seats.size();
         }

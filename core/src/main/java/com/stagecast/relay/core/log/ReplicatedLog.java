@@ -34,4 +34,8 @@ public interface ReplicatedLog {
     /** The name of the node that this member believes to lead. */
     @Nullable
     String leader();
+
+    default Fellows fellows() {
+        return Fellows.NONE;
+    }
 }

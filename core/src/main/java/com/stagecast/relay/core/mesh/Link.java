@@ -37,6 +37,8 @@ public final class Link {
     private int vettedSerial;
     private PeerClock clock = new PeerClock();
     private long heardNs;
+    private long answeredNs;
+    private long answeringSinceNs;
     private long catalogVersion;
     private int sessions;
 
@@ -46,6 +48,7 @@ public final class Link {
         this.role = role;
         this.cell = cell;
         this.dialed = dialed;
+        answeredNs = env.nowNs() - DOWN_AFTER_NS;
     }
 
     public String node() {
@@ -68,6 +71,16 @@ public final class Link {
 
     public boolean isUp() {
         return silentNs() < DOWN_AFTER_NS;
+    }
+
+    /** Stricter than {@link #isUp}: it has lately answered a ping, so it hears us too. */
+    public boolean isAnswering() {
+        return env.nowNs() - answeredNs < DOWN_AFTER_NS;
+    }
+
+    /** For how long it has answered every ping. */
+    public long steadyNs() {
+        return hasMissedAPing() ? 0 : env.nowNs() - answeringSinceNs;
     }
 
     /** How long ago anything last arrived, or {@code Long.MAX_VALUE} if nothing has. */
@@ -163,6 +176,17 @@ public final class Link {
 
     void heard() {
         heardNs = env.nowNs();
+    }
+
+    void answered() {
+        if (hasMissedAPing()) {
+            answeringSinceNs = env.nowNs();
+        }
+        answeredNs = env.nowNs();
+    }
+
+    private boolean hasMissedAPing() {
+        return env.nowNs() - answeredNs > PING_INTERVAL_NS * 3 / 2;
     }
 
     void claims(long version) {

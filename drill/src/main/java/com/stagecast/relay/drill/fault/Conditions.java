@@ -34,7 +34,7 @@ public record Conditions(
                 kind == Fault.Kind.DEAF_TO_SERVERS,
                 kind == Fault.Kind.MUTE_TO_LISTENERS,
                 kind == Fault.Kind.FLOOD,
-                kind == Fault.Kind.CUT_FROM_OTHER_CELLS || kind == Fault.Kind.PARTITION ? outsiders : Set.of(),
+                outsiders,
                 kind == Fault.Kind.CLOCK_STEP ? fault.byNs() / 1_000_000 : 0,
                 kind == Fault.Kind.SLOW_DISK ? fault.byNs() : 0);
     }

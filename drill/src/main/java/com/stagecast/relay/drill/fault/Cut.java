@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.fault;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,22 @@ record Cut(List<Node> inside, Set<String> outside) {
     /** Parts the victims from everybody but each other and their own cells. */
     static Cut around(List<Node> victims, List<Node> nodes) {
         return new Cut(victims, outside(victims, cells(victims), nodes));
+    }
+
+    /** Parts the victims from the other cells only, so that a member of the registry keeps its fellows and the brokers. */
+    static Cut fromCells(List<Node> victims, List<Node> nodes) {
+        return around(
+                victims, nodes.stream().filter(node -> !node.cell().isEmpty()).toList());
+    }
+
+    /** Parts the victims from the other nodes that have a role, and from nobody else. */
+    static Cut from(Role role, List<Node> victims, List<Node> nodes) {
+        return new Cut(
+                victims,
+                outside(
+                        victims,
+                        Set.of(),
+                        nodes.stream().filter(node -> node.has(role)).toList()));
     }
 
     /** Each of the other cells goes with the victims, stays with the rest, or keeps both, with equal chances. */

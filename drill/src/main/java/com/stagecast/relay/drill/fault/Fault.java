@@ -29,6 +29,11 @@ public record Fault(
         DEAF_TO_SERVERS,
         MUTE_TO_LISTENERS,
         CUT_FROM_OTHER_CELLS,
+        /** The victims lose every node of the other cells, and keep the rest. */
+        CUT_FROM_CELLS,
+        CUT_FROM_BROKERS,
+        CUT_FROM_VOICE_SERVERS,
+        CUT_FROM_REGISTRY,
         /** The victims lose the other nodes outside cells. Each cell, at random, keeps one side or both. */
         PARTITION,
         CLOCK_STEP,

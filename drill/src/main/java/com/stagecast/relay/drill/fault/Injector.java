@@ -59,15 +59,26 @@ public final class Injector {
 
     /** Starts a fault on victims of the caller's choice. */
     public Injection inject(Fault fault, List<Node> chosen) {
-        Cut cut = fault.kind() == Kind.PARTITION
-                ? Cut.atRandom(chosen, fleet.nodes(), seeds.split())
-                : Cut.around(chosen, fleet.nodes());
+        Cut cut = cut(fault.kind(), chosen);
         List<Node> victims = cut.inside();
         Active started = new Active(fault, victims, Conditions.of(fault, cut.outside()));
         Injection injection = enter(started, () -> undo(started));
         victims.forEach(this::imposeConditions);
         begin(started);
         return injection;
+    }
+
+    private Cut cut(Kind kind, List<Node> victims) {
+        List<Node> nodes = fleet.nodes();
+        return switch (kind) {
+            case PARTITION -> Cut.atRandom(victims, nodes, seeds.split());
+            case CUT_FROM_OTHER_CELLS -> Cut.around(victims, nodes);
+            case CUT_FROM_CELLS -> Cut.fromCells(victims, nodes);
+            case CUT_FROM_BROKERS -> Cut.from(Role.BROKER, victims, nodes);
+            case CUT_FROM_VOICE_SERVERS -> Cut.from(Role.VOICE, victims, nodes);
+            case CUT_FROM_REGISTRY -> Cut.from(Role.REGISTRY, victims, nodes);
+            default -> new Cut(victims, Set.of());
+        };
     }
 
     /** Takes note of a fault that somebody else makes and undoes, so that later picks allow for it. */
@@ -127,6 +138,10 @@ public final class Injector {
                     DEAF_TO_SERVERS,
                     MUTE_TO_LISTENERS,
                     CUT_FROM_OTHER_CELLS,
+                    CUT_FROM_CELLS,
+                    CUT_FROM_BROKERS,
+                    CUT_FROM_VOICE_SERVERS,
+                    CUT_FROM_REGISTRY,
                     PARTITION,
                     CLOCK_STEP,
                     FLOOD -> {}

@@ -9,6 +9,7 @@ import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.server.config.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,8 +23,13 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
     /** A fault that is never undone stops excusing anything after the time in which the relay must have mended it. */
     private static final long MENDED_NS = 5 * Timing.SECOND;
 
+    /** Nor does a leader that is cut off from those whom it leads for, since another can take its place. */
+    private static final Set<Kind> MENDED_BY_ANOTHER_LEADER =
+            Set.of(Kind.CUT_FROM_CELLS, Kind.CUT_FROM_BROKERS, Kind.CUT_FROM_VOICE_SERVERS, Kind.CUT_FROM_REGISTRY);
+
     public long lastsNs() {
-        return fault.forNs() > 0 ? fault.forNs() : MENDED_NS;
+        boolean mended = fault.pick() == Pick.LEADER && MENDED_BY_ANOTHER_LEADER.contains(fault.kind());
+        return fault.forNs() <= 0 ? MENDED_NS : mended ? Math.min(fault.forNs(), MENDED_NS) : fault.forNs();
     }
 
     /** Whether it takes a voice server or a machine away from its listeners, with no warning. */

@@ -22,7 +22,7 @@ public record Census(Standing self, List<Standing> others) {
         return longest().last();
     }
 
-    List<String> silent() {
+    public List<String> silent() {
         return members().stream()
                 .map(Member::name)
                 .filter(name -> all().noneMatch(standing -> standing.name().equals(name)))
@@ -38,6 +38,12 @@ public record Census(Standing self, List<Standing> others) {
         List<Standing> sure = inGroup().filter(Standing::caughtUp).toList();
         return isMajority(sure.size())
                 && sure.stream().anyMatch(standing -> standing.leads() && standing.term() == term());
+    }
+
+    /** Whether those that answered would hold every acknowledged write, provided that no disk was rolled back. */
+    public boolean hasWholeMajority() {
+        return isMajority(
+                inGroup().filter(standing -> standing.disk() == Disk.USED).count());
     }
 
     /** Whether so many disks are gone that an acknowledged write may be on none of the rest. */

@@ -50,14 +50,21 @@ public final class CensusTaker {
     }
 
     private CompletableFuture<Optional<Standing>> ask(Member member, Call call, String asker, Duration limit) {
+        return call(member, call, asker, limit)
+                .thenApply(answer ->
+                        answer.map(Standing::read).filter(it -> it.name().equals(member.name())))
+                .exceptionally(unreadable -> Optional.empty());
+    }
+
+    /** One member's answer, if it comes in time. */
+    public CompletableFuture<Optional<byte[]>> call(Member member, Call call, String asker, Duration limit) {
         try {
             impairment.beforeExchange(member.name());
         } catch (IOException cut) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return caller.call(member, call, asker.getBytes(UTF_8), limit)
-                .thenApply(bytes ->
-                        Optional.of(Standing.read(bytes)).filter(it -> it.name().equals(member.name())))
+                .thenApply(Optional::of)
                 .exceptionally(silent -> Optional.empty());
     }
 }

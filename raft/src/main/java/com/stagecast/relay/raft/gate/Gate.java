@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft.gate;
 
 import java.time.Duration;
+import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ public final class Gate {
     private volatile @Nullable Floor floor;
     private volatile boolean caughtUp;
     private volatile String waitingFor = "its first answers";
+    private volatile boolean vouched;
+    private volatile List<String> awaited = List.of();
     private @Nullable Census previous;
 
     /** A gate that trusts the disk, as plain Raft does. Tests use it to show what the gate prevents. */
@@ -40,7 +43,9 @@ public final class Gate {
 
     /** Takes a census that began when the member had been up for {@code uptime}. */
     public void onCensus(Census census, Duration uptime) {
-        boolean enough = census.silent().isEmpty() || (census.hasLedMajority() && uptime.compareTo(VOTE_LIFE) > 0);
+        boolean majority = census.hasLedMajority() || (vouched && census.hasWholeMajority());
+        boolean enough = census.silent().isEmpty() || (majority && uptime.compareTo(VOTE_LIFE) > 0);
+        awaited = !enough && !majority && census.hasWholeMajority() ? census.silent() : List.of();
         Census before = previous;
         previous = enough ? census : null;
         if (!enough) {
@@ -67,6 +72,16 @@ public final class Gate {
         } else {
             waitingFor = "a leader to send it the log";
         }
+    }
+
+    /** An operator's word that no disk of the members that answer was rolled back. Nothing else can show it. */
+    public void vouchForDisks() {
+        vouched = true;
+    }
+
+    /** The silent members, while the wait for them is one that {@link #vouchForDisks} would end. */
+    public List<String> awaited() {
+        return awaited;
     }
 
     /** Takes the last entry that this member has synced. */

@@ -20,6 +20,12 @@ public enum Call {
     STANDING,
     /** The same, but only a follower that has lost its leader answers. */
     VACANCY,
+    /** The same, but only a member that has caught up and reaches a majority answers. */
+    CANDIDACY,
+    /** From the caller's name to what the member's machine reports to its leader. */
+    REPORT,
+    /** From nothing to the member's standing. Until it restarts, it waits only for a majority with their disks whole. */
+    STOP_WAITING,
     /** From a list of members to nothing, once they are the group. The leader alone answers. */
     SET_MEMBERS,
     /** From nothing to an archive of all that was acknowledged before the call. The leader alone answers. */

@@ -1,9 +1,10 @@
 package com.stagecast.relay.raft.net;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
@@ -21,13 +22,17 @@ public final class Caller implements AutoCloseable {
     private static final long KEEP_ALIVE_S = 10;
 
     private final SslContext tls;
-    private final Map<Member, ManagedChannel> channels = new ConcurrentHashMap<>();
+    private final Map<Member, ManagedChannel> channels = new HashMap<>();
+    private boolean closed;
 
     public Caller(GrpcTlsConfig tls) {
         this.tls = GrpcUtil.buildSslContextForClient(tls);
     }
 
-    public CompletableFuture<byte[]> call(Member member, Call call, byte[] request, Duration limit) {
+    public synchronized CompletableFuture<byte[]> call(Member member, Call call, byte[] request, Duration limit) {
+        if (closed) {
+            return CompletableFuture.failedFuture(new IOException("the connections are closed"));
+        }
         ManagedChannel channel = channels.computeIfAbsent(member, this::connect);
         // Left alone, gRPC waits up to two minutes before it tries again a member that was down.
         channel.resetConnectBackoff();
@@ -61,7 +66,8 @@ public final class Caller implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         channels.values().forEach(ManagedChannel::shutdownNow);
         channels.clear();
     }

@@ -16,7 +16,8 @@ public final class HostPlan {
 
     /**
      * The first five hosts, or else three, run only the registry and the brokers if that leaves the cells enough.
-     * Otherwise those roles share the first hosts, which are in different cells as far as possible.
+     * What they cannot hold shares the next hosts, which are in different cells as far as possible. The registry has five
+     * members if there are five hosts, since a group of three stops when one restarts while another is away.
      */
     public static List<Node> deal(List<InetAddress> hosts, int cells, int seats, int firstPort) {
         if (cells < 1 || hosts.size() < (long) MIN_HOSTS_PER_CELL * cells) {
@@ -26,7 +27,7 @@ public final class HostPlan {
         if (hosts.stream().distinct().count() < hosts.size()) {
             throw new IllegalArgumentException("two of the hosts have the same address");
         }
-        int apart = hosts.size() >= 5 + 4 * cells ? 5 : hosts.size() >= 3 + 3 * cells ? 3 : 0;
+        int apart = hosts.size() >= 5 + 3 * cells ? 5 : hosts.size() >= 3 + 3 * cells ? 3 : 0;
         Layout layout = new Layout(firstPort, seats);
         List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());
         for (int cell = 0; cell < cells; cell++) {
@@ -35,16 +36,17 @@ public final class HostPlan {
                     .toList();
             addCell(layout, "cell-" + (cell + 1), own);
         }
-        addCore(layout, hosts.subList(0, Math.min(hosts.size(), Math.max(3, apart))));
+        int members = hosts.size() >= 5 ? 5 : hosts.size() >= 3 ? 3 : 1;
+        addCore(layout, hosts, members, Math.min(hosts.size(), apart == 5 ? 4 : 3));
         return layout.nodes();
     }
 
-    private static void addCore(Layout layout, List<InetAddress> hosts) {
+    private static void addCore(Layout layout, List<InetAddress> hosts, int members, int brokers) {
         for (int i = 0; i < hosts.size(); i++) {
-            if (i == 0 || hosts.size() >= 3) {
+            if (i < members) {
                 layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
             }
-            if (i < 4) {
+            if (i < brokers) {
                 layout.add("broker-" + (i + 1), hosts.get(i), "", Layout.lane(i), i >= 2, List.of(Role.BROKER));
             }
         }

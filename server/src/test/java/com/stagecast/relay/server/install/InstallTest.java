@@ -34,7 +34,7 @@ class InstallTest {
                 assertThat(nodes.stream()
                                 .filter(node -> node.has(Role.REGISTRY))
                                 .count())
-                        .isOdd();
+                        .isEqualTo(hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1);
             }
         }
     }

@@ -6,6 +6,7 @@ import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,28 @@ final class SimGroup {
         }
     }
 
+    /** Has a step run for each other member that a member reaches, after the way there. */
+    void toFellows(SimMember from, BiConsumer<SimMember, Long> step) {
+        for (SimMember fellow : members) {
+            long roundTripNs = wiring.roundTripNs(from.node(), fellow.node());
+            if (fellow != from && roundTripNs != NEVER) {
+                world.after(roundTripNs / 2, () -> step.accept(fellow, roundTripNs / 2));
+            }
+        }
+    }
+
+    void handOver(SimMember from, List<String> heirs) {
+        heirs.stream()
+                .flatMap(heir ->
+                        members.stream().filter(member -> member.node().name().equals(heir)))
+                .filter(heir -> leader == from && reaches(from, heir) && isElectable(heir))
+                .findFirst()
+                .ifPresent(heir -> {
+                    endTerm();
+                    crown(heir);
+                });
+    }
+
     byte[] entry(int index) {
         return committed.get(index);
     }
@@ -130,19 +153,28 @@ final class SimGroup {
         members.stream()
                 .filter(member -> members.stream().allMatch(other -> reaches(member, other)))
                 .forEach(SimMember::regainVote);
-        List<SimMember> candidates = members.stream()
-                .filter(member -> member.votes() && member.stored() == committed.size() && majorityNs(member) != NEVER)
-                .toList();
+        List<SimMember> candidates = members.stream().filter(this::isElectable).toList();
         if (candidates.isEmpty()) {
             electAtNs = world.nowNs() + world.random().nextLong(ELECTION_MIN_NS);
             return;
         }
+        endTerm();
+        crown(candidates.get(world.random().nextInt(candidates.size())));
+    }
+
+    private boolean isElectable(SimMember member) {
+        return member.votes() && member.stored() == committed.size() && majorityNs(member) != NEVER;
+    }
+
+    private void endTerm() {
         inFlight.stream()
                 .limit(world.random().nextInt(inFlight.size() + 1))
                 .takeWhile(Proposal::reachedAnother)
                 .forEach(this::append);
         inFlight.clear();
-        SimMember winner = candidates.get(world.random().nextInt(candidates.size()));
+    }
+
+    private void crown(SimMember winner) {
         leader = winner;
         winner.abandon();
         replicate(winner);

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -14,7 +15,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link SimGroup}: its disk, and what its present life believes. */
@@ -128,11 +132,12 @@ final class SimMember {
         }
     }
 
-    private final class Life implements ReplicatedLog {
+    private final class Life implements ReplicatedLog, Fellows {
         private final Env env;
         private final ReplicatedState state;
         private final Deque<Submission> waiting = new ArrayDeque<>();
         private @Nullable SimMember leader;
+        private Supplier<byte[]> report = () -> new byte[0];
         private long heardNs;
         private int applied;
         private int snapshotAt;
@@ -162,6 +167,34 @@ final class SimMember {
         @Override
         public @Nullable String leader() {
             return leader == null ? null : leader.node.name();
+        }
+
+        @Override
+        public Fellows fellows() {
+            return this;
+        }
+
+        @Override
+        public void answerWith(Supplier<byte[]> newReport) {
+            report = newReport;
+        }
+
+        @Override
+        public void poll(BiConsumer<String, byte[]> onReport) {
+            group.toFellows(SimMember.this, (fellow, backNs) -> {
+                Life asked = fellow.life;
+                if (asked != null) {
+                    asked.env.post(() -> {
+                        byte[] answer = asked.report.get();
+                        world.after(backNs, () -> env.post(() -> onReport.accept(fellow.node.name(), answer)));
+                    });
+                }
+            });
+        }
+
+        @Override
+        public void handOver(List<String> heirs) {
+            group.handOver(SimMember.this, heirs);
         }
 
         void follow(SimMember newLeader, int committed, Disk offered) {

@@ -1,0 +1,147 @@
+package com.stagecast.relay.control.lead;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a group's lead with a member that can do the job. The log needs only a majority of members, so it would keep a
+ * leader that reaches nobody else. A leader that misses a peer asks its fellows whom they reach, and hands over to one that
+ * would gain more peers than it lost. Each such move raises the leader's count, so the lead cannot go round in a circle.
+ */
+public final class Stewardship {
+    private static final long LOOK_EVERY_NS = 100 * Timing.MS;
+    private static final long POLL_EVERY_NS = 300 * Timing.MS;
+    private static final long REPORT_LIFE_NS = Timing.SECOND;
+
+    private final NodeContext context;
+    private final Mesh mesh;
+    private final ReplicatedLog log;
+    private final List<Duty> duties;
+    private final Map<String, Report> reports = new TreeMap<>();
+    private long lookAtNs;
+    private long pollAtNs;
+    private long handOverAtNs;
+
+    /** A fellow's reach, and the peers that we missed as we asked for it, each by duty. */
+    private record Report(long askedNs, List<Set<String>> missed, List<Reach> reach) {}
+
+    /** @param duties the weightiest first: a later one counts only between members that tie in the earlier */
+    public Stewardship(NodeContext context, Mesh mesh, ReplicatedLog log, List<Duty> duties) {
+        this.context = context;
+        this.mesh = mesh;
+        this.log = log;
+        this.duties = duties;
+        log.fellows().answerWith(this::report);
+    }
+
+    /** Whether a fellow reaches a peer that this leader misses, which is then cut off and not dead. */
+    public boolean isCutOff(Duty duty, String peer) {
+        int index = duties.indexOf(duty);
+        return reports.values().stream()
+                .anyMatch(report -> report.missed().get(index).contains(peer)
+                        && report.reach().get(index).answering().contains(peer));
+    }
+
+    /** Whether this leader knows what becomes of a duty's peers: it reaches some, and those that it misses seem dead. */
+    public boolean oversees(Duty duty) {
+        Set<String> missed = missed(duty);
+        return missed.isEmpty()
+                || (missed.size() < peers(duty).size() && missed.stream().noneMatch(peer -> isCutOff(duty, peer)));
+    }
+
+    public long onTick(long now) {
+        if (now < lookAtNs) {
+            return lookAtNs;
+        }
+        lookAtNs = now + LOOK_EVERY_NS;
+        List<Set<String>> missed =
+                log.isLeader() ? duties.stream().map(this::missed).toList() : List.of();
+        if (missed.stream().allMatch(Set::isEmpty)) {
+            reports.clear();
+        } else {
+            reports.values().removeIf(report -> now - report.askedNs() > REPORT_LIFE_NS);
+            poll(now, missed);
+            handOverIfOutdone(now, missed);
+        }
+        boolean cutOff = !reports.isEmpty()
+                && duties.stream().anyMatch(duty -> missed(duty).stream().anyMatch(peer -> isCutOff(duty, peer)));
+        context.env().counters().get("leader_cut_off").set(cutOff ? 1 : 0);
+        return lookAtNs;
+    }
+
+    private void poll(long now, List<Set<String>> missed) {
+        if (now >= pollAtNs) {
+            pollAtNs = now + POLL_EVERY_NS;
+            log.fellows()
+                    .poll((fellow, bytes) ->
+                            reports.put(fellow, new Report(now, missed, new Reader(bytes).list(Reach::read))));
+        }
+    }
+
+    /** A hand-over holds writes up, so one that fails is not tried again at once. */
+    private void handOverIfOutdone(long now, List<Set<String>> missed) {
+        Map<String, long[]> gains = new TreeMap<>();
+        reports.forEach((fellow, report) -> gains.put(
+                fellow,
+                IntStream.range(0, duties.size())
+                        .mapToLong(duty -> gain(duty, missed.get(duty), report))
+                        .toArray()));
+        List<String> heirs = gains.entrySet().stream()
+                .filter(each -> Arrays.compare(each.getValue(), new long[duties.size()]) > 0)
+                .sorted((one, other) -> Arrays.compare(other.getValue(), one.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!heirs.isEmpty() && now >= handOverAtNs) {
+            handOverAtNs = now + Reach.STEADY_NS;
+            log.fellows().handOver(heirs);
+        }
+    }
+
+    private long gain(int duty, Set<String> missed, Report report) {
+        Reach theirs = report.reach().get(duty);
+        long won = missed.stream()
+                .filter(peer -> report.missed().get(duty).contains(peer)
+                        && theirs.steady().contains(peer))
+                .count();
+        long lost = peers(duties.get(duty)).stream()
+                .filter(peer -> !missed.contains(peer) && !theirs.answering().contains(peer))
+                .count();
+        return won - lost;
+    }
+
+    private byte[] report() {
+        return new Writer()
+                .list(
+                        duties,
+                        (out, duty) -> Reach.of(context.self(), mesh, duty).write(out))
+                .toBytes();
+    }
+
+    private Set<String> missed(Duty duty) {
+        Set<String> missed = peers(duty);
+        missed.removeAll(Reach.of(context.self(), mesh, duty).answering());
+        return missed;
+    }
+
+    /** Voice servers talk only to their own cell. */
+    private Set<String> peers(Duty duty) {
+        return mesh.catalog().nodes(duty.role()).stream()
+                .filter(node -> duty.role() != Role.VOICE
+                        || node.cell().equals(context.self().cell()))
+                .map(node -> duty.peer(node.name(), node.cell()))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}
