@@ -11,6 +11,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Where to merge the lanes, and how long to hold](lane-merge.md)
 - [A frame's age, without a wall clock](age-without-clocks.md)
 - [The choice of cryptography](cryptography.md)
+- [Answering from the address that was called](reply-address.md)
 
 ## The floor and the records
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,7 @@ public final class MachineLoop extends Loop implements Env {
     private final Epoll extraSockets;
 
     private final Port main;
+    private final @Nullable Address defaultSource;
     private Port[] extras = {};
     private long gatherUntilNs;
 
@@ -55,6 +57,7 @@ public final class MachineLoop extends Loop implements Env {
             throws IOException {
         super(name, socket.fd(), extraSockets.fd());
         this.extraSockets = extraSockets;
+        defaultSource = socket.localAddress().isWildcard() ? DefaultSource.find() : null;
         main = new Port(this, socket, sending);
         socket.requestBuffers(bufferBytes);
         int granted = socket.receiveBufferBytes();
@@ -223,7 +226,7 @@ public final class MachineLoop extends Loop implements Env {
                 if (length < 0) {
                     oversize.increment();
                 } else if (machine != null) {
-                    deliver(machine, inbox.peer(i), reader.wrap(datagram, length));
+                    deliver(machine, inbox.caller(i, defaultSource), reader.wrap(datagram, length));
                 }
             }
         }

@@ -19,13 +19,18 @@ import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class MachineLoopTest {
@@ -38,6 +43,31 @@ class MachineLoopTest {
 
             assertThat(exchange(LOOPBACK.withPort(port), new byte[] {4})).containsExactly(4);
             assertThat(exchange(new Address(0, 1, port), new byte[] {6})).containsExactly(6);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.0.0.0, 1", "0.0.0.0, 3", "::, 1", "::, 3"})
+    void aWildcardSocketAnswersFromWhicheverAddressWasCalled(String bind, int senderThreads) throws Exception {
+        Address any = Address.of(new InetSocketAddress(InetAddress.ofLiteral(bind), 0));
+        assumeTrue(any.isIpv4() || NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null);
+        int answers = 100; // enough to wake a sender thread
+        try (MachineLoop loop = MachineLoop.bind("echo", any, Sending.UDP.onThreads(senderThreads));
+                DatagramSocket client = new DatagramSocket()) {
+            Probe probe = loop.start(_ -> Probe.silent());
+            for (String ip : List.of("127.0.0.77", "127.0.0.1", "127.0.0.78")) {
+                InetSocketAddress called = new InetSocketAddress(
+                        InetAddress.ofLiteral(ip), loop.address().port());
+                send(client, Address.of(called), new byte[1]);
+                Address caller = probe.next().from();
+                loop.post(() -> IntStream.range(0, answers).forEach(_ -> loop.send(caller, new byte[1], 1)));
+
+                for (int i = 0; i < answers; i++) {
+                    DatagramPacket answer = new DatagramPacket(new byte[1], 1);
+                    client.receive(answer);
+                    assertThat(answer.getSocketAddress()).isEqualTo(called);
+                }
+            }
         }
     }
 

@@ -81,7 +81,6 @@ public final class Swarm extends Loop {
         firstPortNumber = first.localAddress().port();
         if (shared) {
             first.requestBuffers(SHARED_BUFFER_BYTES);
-            Messages.reportLocalIps(first);
         }
         post(this::takePrecedence); // or a node's audio threads on this host would crowd it out
         startThread();

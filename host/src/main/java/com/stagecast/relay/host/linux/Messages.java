@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A batch of datagrams for {@code sendmmsg} or {@code recvmmsg}; each instance serves one direction and one thread.
  * The headers come first, and then for each datagram:
  *
- * <pre>| iovec 16 | peer's sockaddr 32 | IP_PKTINFO message 32 | payload |</pre>
+ * <pre>| iovec 16 | peer's sockaddr 32 | PacketInfo 40 | payload |</pre>
  */
 public final class Messages {
     public static final int CAPACITY = 64;
@@ -28,19 +28,15 @@ public final class Messages {
     private static final int IOV_LEN = 8;
     private static final int PEER = 16;
     private static final int CONTROL = 48;
-    private static final int CONTROL_BYTES = 32;
-    private static final int PKTINFO_BYTES = 28;
-    private static final int PKTINFO_LOCAL = CONTROL + 20;
-    private static final int PKTINFO_DESTINATION = CONTROL + 24;
-    private static final int PAYLOAD = 80;
+    private static final int PAYLOAD = CONTROL + PacketInfo.MAX_BYTES;
     private static final int SLOT_BYTES = 1344;
-    private static final int IP_PKTINFO = 8;
 
     private final Memory memory = Memory.allocate(CAPACITY * (HEADER_BYTES + SLOT_BYTES));
     private final ByteBuffer bytes = memory.bytes();
     /** Frames come from the same few senders, whose addresses need not be allocated again. */
     private final @Nullable Address[] recentPeers = new Address[1024];
 
+    private Address lastLocal = new Address(0, 0, 0);
     private int count;
 
     public Messages() {
@@ -50,14 +46,8 @@ public final class Messages {
             bytes.putLong(header, slot + PEER).putLong(header + MSG_IOV, slot).putLong(header + MSG_IOVLEN, 1);
             bytes.putLong(header + MSG_CONTROL, slot + CONTROL);
             bytes.putLong(slot(i), slot + PAYLOAD).putLong(slot(i) + IOV_LEN, PAYLOAD_BYTES);
-            bytes.putLong(slot(i) + CONTROL, PKTINFO_BYTES).putInt(slot(i) + CONTROL + 12, IP_PKTINFO);
             makeRoomToReceive(i);
         }
-    }
-
-    /** Makes an IPv4 socket tell to which of the host's addresses each datagram came. */
-    public static void reportLocalIps(Socket socket) {
-        socket.set(0, IP_PKTINFO, 1);
     }
 
     /** Takes what has arrived, without waiting, and returns how many. */
@@ -81,12 +71,22 @@ public final class Messages {
     }
 
     public Address peer(int index) {
-        return SockAddr.read(bytes, slot(index) + PEER, recentPeers);
+        return SockAddr.read(bytes, slot(index) + PEER, recentPeers, null);
     }
 
-    /** Needs {@link #reportLocalIps}. */
+    /** The same, with the {@link Address#via} that an answer needs, unless that is what the kernel would choose. */
+    public Address caller(int index, @Nullable Address defaultSource) {
+        Address via = null;
+        if (bytes.getLong(index * HEADER_BYTES + MSG_CONTROLLEN) > 0) {
+            lastLocal = PacketInfo.read(bytes, slot(index) + CONTROL, lastLocal);
+            via = lastLocal.equals(defaultSource) ? null : lastLocal;
+        }
+        return SockAddr.read(bytes, slot(index) + PEER, recentPeers, via);
+    }
+
+    /** To which of the host's addresses a datagram came, on a socket that is bound to 0.0.0.0. */
     public int localIp(int index) {
-        return Integer.reverseBytes(bytes.getInt(slot(index) + PKTINFO_DESTINATION));
+        return PacketInfo.readIpv4(bytes, slot(index) + CONTROL);
     }
 
     public int count() {
@@ -98,14 +98,15 @@ public final class Messages {
         int header = count * HEADER_BYTES;
         int slot = slot(count++);
         bytes.putInt(header + MSG_NAMELEN, SockAddr.write(bytes, slot + PEER, to, ipv4Socket));
-        bytes.putLong(header + MSG_CONTROLLEN, 0);
+        Address via = to.via();
+        bytes.putLong(header + MSG_CONTROLLEN, via == null ? 0 : PacketInfo.write(bytes, slot + CONTROL, via));
         bytes.putLong(slot + IOV_LEN, length).put(slot + PAYLOAD, datagram, offset, length);
     }
 
     /** Chooses from which of the host's IPv4 addresses the datagram that was added last goes. */
     public void sendLastFrom(int localIp) {
-        bytes.putLong((count - 1) * HEADER_BYTES + MSG_CONTROLLEN, CONTROL_BYTES);
-        bytes.putInt(slot(count - 1) + PKTINFO_LOCAL, Integer.reverseBytes(localIp));
+        int length = PacketInfo.writeIpv4(bytes, slot(count - 1) + CONTROL, localIp);
+        bytes.putLong((count - 1) * HEADER_BYTES + MSG_CONTROLLEN, length);
     }
 
     /** Empties the batch without waiting, and returns how many the kernel refused. A refusal holds up no other. */
@@ -128,7 +129,7 @@ public final class Messages {
 
     private void makeRoomToReceive(int index) {
         bytes.putInt(index * HEADER_BYTES + MSG_NAMELEN, SockAddr.MAX_BYTES);
-        bytes.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, CONTROL_BYTES);
+        bytes.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, PacketInfo.MAX_BYTES);
     }
 
     private static int slot(int index) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.host.linux;
 import com.stagecast.relay.protocol.env.Address;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The kernel's {@code sockaddr_in} and {@code sockaddr_in6}, in little-endian memory. */
@@ -34,14 +35,18 @@ final class SockAddr {
     }
 
     /** Finds the address in a table whose length is a power of two, or makes it and leaves it there. */
-    static Address read(ByteBuffer memory, int at, @Nullable Address[] recent) {
+    static Address read(ByteBuffer memory, int at, @Nullable Address[] recent, @Nullable Address via) {
         long high = high(memory, at);
         long low = low(memory, at);
         int port = port(memory, at);
         int slot = (int) HashCommon.mix((high ^ low) * 65_537 + port) & (recent.length - 1);
         Address known = recent[slot];
-        if (known == null || known.high() != high || known.low() != low || known.port() != port) {
-            known = new Address(high, low, port);
+        if (known == null
+                || known.high() != high
+                || known.low() != low
+                || known.port() != port
+                || !Objects.equals(known.via(), via)) {
+            known = new Address(high, low, port, via);
             recent[slot] = known;
         }
         return known;

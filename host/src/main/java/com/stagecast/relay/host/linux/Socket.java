@@ -36,7 +36,7 @@ public final class Socket implements AutoCloseable {
         return new Socket((int) fd, family);
     }
 
-    /** A UDP socket. One that is bound to {@code ::} serves IPv4 as well. */
+    /** A UDP socket. One that is bound to {@code ::} serves IPv4 as well. A wildcard socket tells to which address each datagram came. */
     public static Socket udp(Address local) throws IOException {
         Socket socket = open(local.isIpv4() ? SockAddr.INET : SockAddr.INET6, SOCK_DGRAM, "a UDP socket");
         try {
@@ -44,6 +44,9 @@ public final class Socket implements AutoCloseable {
             socket.set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
             if (!local.isIpv4()) {
                 socket.set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+            }
+            if (local.isWildcard()) {
+                PacketInfo.request(socket);
             }
             Memory scratch = SCRATCH.get();
             int length = SockAddr.write(scratch.bytes(), 0, local, local.isIpv4());

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of the kernel's own routing decisions for one interface. It asks again often enough to follow changes. */
@@ -35,7 +36,12 @@ final class NextHops implements AutoCloseable {
         }
     }
 
-    private record Entry(long high, long low, @Nullable Hop hop, long expiresNs) {}
+    private record Entry(
+            long high,
+            long low,
+            @Nullable Address via,
+            @Nullable Hop hop,
+            long expiresNs) {}
 
     private final Long2ObjectOpenHashMap<Entry> byDestination = new Long2ObjectOpenHashMap<>();
     private final Map<Netlink.Route, Hop> hops = new HashMap<>();
@@ -45,7 +51,7 @@ final class NextHops implements AutoCloseable {
 
     NextHops(int interfaceIndex, Address bound) throws IOException {
         this.interfaceIndex = interfaceIndex;
-        source = bound.toSocketAddress().getAddress().isAnyLocalAddress() ? null : bound.withPort(0);
+        source = bound.isWildcard() ? null : bound.withPort(0);
     }
 
     /**
@@ -54,9 +60,14 @@ final class NextHops implements AutoCloseable {
      */
     @Nullable
     Hop find(Address to, long nowNs) {
-        long key = to.high() * 0x9E3779B97F4A7C15L ^ to.low();
+        Address via = to.via();
+        long key = (to.high() + (via == null ? 0 : via.low())) * 0x9E3779B97F4A7C15L ^ to.low();
         Entry entry = byDestination.get(key);
-        if (entry == null || entry.high() != to.high() || entry.low() != to.low() || nowNs > entry.expiresNs()) {
+        if (entry == null
+                || entry.high() != to.high()
+                || entry.low() != to.low()
+                || !Objects.equals(entry.via(), via)
+                || nowNs > entry.expiresNs()) {
             entry = lookUp(to, nowNs);
             byDestination.put(key, entry);
         }
@@ -83,12 +94,13 @@ final class NextHops implements AutoCloseable {
             byDestination.clear();
             hops.clear();
         }
-        Netlink.Route route = source == null || source.isIpv4() == to.isIpv4() ? kernel.route(to, source) : null;
+        Address from = source == null ? to.via() : source;
+        Netlink.Route route = from == null || from.isIpv4() == to.isIpv4() ? kernel.route(to, from) : null;
         Hop hop = route == null || route.interfaceIndex() != interfaceIndex
                 ? null
                 : hops.computeIfAbsent(route, Hop::new);
         // Lives differ, so that those who joined together are not all looked up again in one round of sending.
         long lifeNs = ROUTE_LIFE_NS + Math.floorMod(to.low() * 0x9E3779B97F4A7C15L, ROUTE_LIFE_NS);
-        return new Entry(to.high(), to.low(), hop, nowNs + lifeNs);
+        return new Entry(to.high(), to.low(), to.via(), hop, nowNs + lifeNs);
     }
 }

@@ -40,6 +40,7 @@ class XdpOutletTest {
               ip addr add 2001:db8::2/64 dev far nodad; ip addr add 2001:db8:1::9/128 dev lo'
             ip link set near up
             ip addr add 192.0.2.1/24 dev near; ip addr add 2001:db8::1/64 dev near nodad
+            ip addr add 192.0.2.77/24 dev near; ip addr add 2001:db8::77/64 dev near nodad preferred_lft 0
             ip route add default via 192.0.2.2; ip -6 route add default via 2001:db8::2
             nsenter -t $far -n "$@" echo >/dev/null 2>&1 & echo=$!
             "$@" send
@@ -92,6 +93,11 @@ class XdpOutletTest {
                 long before = counters.get("xdp_sent_total").value();
                 checkEveryLength(loop, replies, to);
                 assertThat(counters.get("xdp_sent_total").value() - before).isGreaterThan(Datagram.MAX_BYTES / 2);
+                Address second = Address.of(
+                        new InetSocketAddress(InetAddress.ofLiteral(to.isIpv4() ? "192.0.2.77" : "2001:db8::77"), 0));
+                before = counters.get("xdp_sent_total").value();
+                checkEveryLength(loop, replies, new Address(to.high(), to.low(), to.port(), second));
+                assertThat(counters.get("xdp_sent_total").value() - before).isGreaterThan(Datagram.MAX_BYTES / 2);
                 System.out.println("checked " + ip);
             }
         }
@@ -107,11 +113,14 @@ class XdpOutletTest {
             byte[] datagram = new byte[length];
             random.nextBytes(datagram);
             loop.post(() -> loop.send(to, datagram, datagram.length));
-            byte[] reply;
-            do {
-                reply = replies.next().bytes();
-            } while (reply.length == 0);
-            assertThat(Arrays.equals(reply, datagram))
+            var reply = replies.next();
+            while (reply.bytes().length == 0) {
+                reply = replies.next();
+            }
+            if (to.via() != null) {
+                assertThat(reply.from().via()).as("where the echo went").isEqualTo(to.via());
+            }
+            assertThat(Arrays.equals(reply.bytes(), datagram))
                     .as("length %d to %s", length, to)
                     .isTrue();
         }

@@ -5,11 +5,22 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A UDP address: the two halves of an IPv6 address, with IPv4 mapped into it, and a port. */
-public record Address(long high, long low, int port) {
+/**
+ * A UDP address: the two halves of an IPv6 address, with IPv4 mapped into it, and a port.
+ *
+ * @param via for the sender of a datagram, which of this host's addresses it called, if the socket has several. What is
+ *     sent to it leaves from there, since a NAT or a connected socket drops anything else. Equality ignores it
+ */
+public record Address(
+        long high, long low, int port, @Nullable Address via) {
     /** What {@code low} has above an IPv4 address. */
     public static final long IPV4_PREFIX = 0xffffL << 32;
+
+    public Address(long high, long low, int port) {
+        this(high, low, port, null);
+    }
 
     public static Address ipv4(int ip, int port) {
         return new Address(0, IPV4_PREFIX | Integer.toUnsignedLong(ip), port);
@@ -26,6 +37,11 @@ public record Address(long high, long low, int port) {
         return high == 0 && (low >>> 32) == 0xffff;
     }
 
+    /** Whether it is 0.0.0.0 or ::, which stand for all of a host's addresses. */
+    public boolean isWildcard() {
+        return high == 0 && (low == 0 || low == IPV4_PREFIX);
+    }
+
     public Address withPort(int newPort) {
         return new Address(high, low, newPort);
     }
@@ -37,6 +53,16 @@ public record Address(long high, long low, int port) {
         } catch (UnknownHostException e) {
             throw new AssertionError("16 bytes are always an address", e);
         }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Address that && high == that.high && low == that.low && port == that.port;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * Long.hashCode(high) + Long.hashCode(low)) + port;
     }
 
     @Override
