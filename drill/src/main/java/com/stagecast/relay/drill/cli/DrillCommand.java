@@ -13,6 +13,7 @@ import com.stagecast.relay.drill.rig.real.Disks;
 import com.stagecast.relay.drill.rig.real.LocalRig;
 import com.stagecast.relay.drill.rig.real.VoiceSetup;
 import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
@@ -62,6 +63,12 @@ public final class DrillCommand implements Callable<Integer> {
     private @Nullable Long seed;
 
     @Option(
+            names = "--bursts",
+            paramLabel = "packets|time",
+            description = "Count the listeners' bursts of loss in this way, at 20 ms a packet.")
+    private @Nullable Bursts bursts;
+
+    @Option(
             names = "--against",
             paramLabel = "URL",
             description = "Play against the running cluster with this stagecast:// URL, whose keys are in --dir."
@@ -97,7 +104,8 @@ public final class DrillCommand implements Callable<Integer> {
             throw new IllegalArgumentException("name a scenario, such as scenarios/example.toml");
         }
         Scenario written = Scenario.read(file);
-        Scenario scenario = seed == null ? written : written.withSeed(seed);
+        Scenario seeded = seed == null ? written : written.withSeed(seed);
+        Scenario scenario = bursts == null ? seeded : seeded.withBursts(bursts);
         output.check();
         if (against != null && simulated) {
             throw new IllegalArgumentException("--sim and --against exclude each other");

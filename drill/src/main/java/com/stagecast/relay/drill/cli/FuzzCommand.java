@@ -1,22 +1,27 @@
 package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.drill.fuzz.Campaign;
+import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
+import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.server.config.Spelling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs many seeds in the simulation. */
-@Command(name = "fuzz", description = "Simulates many random schedules, or one scenario with many seeds, in parallel.")
+@Command(name = "fuzz", description = "Simulates many random schedules, or scenarios with many seeds, in parallel.")
 public final class FuzzCommand implements Callable<Integer> {
-    @Parameters(arity = "0..1", paramLabel = "FILE", description = "A scenario, in place of random ones.")
-    private @Nullable Path file;
+    @Parameters(paramLabel = "FILE", description = "Scenarios, in place of random ones.")
+    private List<Path> files = new ArrayList<>();
 
     @Option(names = "--seeds", defaultValue = "100", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seeds;
@@ -27,34 +32,85 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--harsh", description = "Piles faults up, and judges only the counts that must always be 0.")
     private boolean harsh;
 
+    @Option(names = "--failover", description = RandomCommand.FAILOVER)
+    private boolean failover;
+
+    @Option(
+            names = "--bursts",
+            split = ",",
+            paramLabel = "packets|time",
+            description = "Count each FILE's bursts of loss in this way, or with packets,time in both.")
+    private List<Bursts> bursts = new ArrayList<>();
+
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
     private int threads = Runtime.getRuntime().availableProcessors();
+
+    private record Series(String title, LongFunction<Scenario> scenarios, String replay) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (seeds < 1 || threads < 1) {
             throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         }
-        if (file != null && harsh) {
-            throw new IllegalArgumentException("--harsh is for random scenarios, so it takes no FILE");
+        if (Stream.of(!files.isEmpty(), harsh, failover)
+                        .filter(chosen -> chosen)
+                        .count()
+                > 1) {
+            throw new IllegalArgumentException("FILE, --harsh and --failover exclude each other");
         }
-        LongFunction<Scenario> scenarios = file != null
-                ? Scenario.read(file)::withSeed
-                : seed -> Scenario.parse(RandomScenario.usual(seed, harsh).toToml());
+        if (files.isEmpty() && !bursts.isEmpty()) {
+            throw new IllegalArgumentException("--bursts needs a FILE");
+        }
+        boolean passed = true;
+        for (Series series : files.isEmpty() ? List.of(random()) : written()) {
+            passed &= run(series);
+        }
+        return passed ? 0 : 1;
+    }
+
+    private Series random() {
+        String kind = failover ? " --failover" : harsh ? " --harsh" : "";
+        return new Series(
+                "random" + kind,
+                seed -> Scenario.parse(
+                        failover
+                                ? RandomLosses.toToml(seed)
+                                : RandomScenario.usual(seed, harsh).toToml()),
+                "random --seed SEED" + kind + " >s.toml && stagecast drill s.toml --sim");
+    }
+
+    /** Reads every file before any is run. */
+    private List<Series> written() throws IOException {
+        List<Series> all = new ArrayList<>();
+        for (Path file : files) {
+            Scenario scenario = Scenario.read(file);
+            if (bursts.isEmpty()
+                    || scenario.listenerLinks().stream()
+                            .allMatch(each -> each.link().loss() == 0)) {
+                all.add(new Series(file.toString(), scenario::withSeed, file + " --sim --seed SEED"));
+                continue;
+            }
+            for (Bursts way : bursts) {
+                String title = file + " --bursts " + Spelling.of(way);
+                all.add(new Series(
+                        title, seed -> scenario.withSeed(seed).withBursts(way), title + " --sim --seed SEED"));
+            }
+        }
+        return all;
+    }
+
+    private boolean run(Series series) throws InterruptedException {
+        System.out.println("== " + series.title);
         Campaign campaign = Campaign.run(
-                scenarios,
+                series.scenarios,
                 from,
                 seeds,
                 threads,
                 run -> run.violations().forEach(line -> System.out.println("seed " + run.seed() + ": " + line)));
         campaign.summary().forEach(System.out::println);
         if (!campaign.passed()) {
-            System.out.println(
-                    file != null
-                            ? "Replay one: stagecast drill " + file + " --sim --seed SEED"
-                            : "Replay one: stagecast drill random --seed SEED" + (harsh ? " --harsh" : "")
-                                    + " >s.toml && stagecast drill s.toml --sim");
+            System.out.println("Replay one: stagecast drill " + series.replay);
         }
-        return campaign.passed() ? 0 : 1;
+        return campaign.passed();
     }
 }

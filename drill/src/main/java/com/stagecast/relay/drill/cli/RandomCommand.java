@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli;
 
+import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -7,11 +8,16 @@ import picocli.CommandLine.Option;
 /** Prints the scenario that a seed stands for. */
 @Command(name = "random", description = "Prints a scenario with random faults, the same for the same seed.")
 public final class RandomCommand implements Runnable {
+    static final String FAILOVER = "Loses voice servers and machines, and judges by the failover's limits.";
+
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seed;
 
     @Option(names = "--harsh", description = "Piles faults up, and judges only the counts that must always be 0.")
     private boolean harsh;
+
+    @Option(names = "--failover", description = FAILOVER)
+    private boolean failover;
 
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
@@ -27,6 +33,16 @@ public final class RandomCommand implements Runnable {
 
     @Override
     public void run() {
+        if (failover) {
+            if (harsh
+                    || faults != 0
+                    || listeners != RandomScenario.USUAL_LISTENERS
+                    || settleS != RandomScenario.USUAL_SETTLE_S) {
+                throw new IllegalArgumentException("--failover takes no other option than --seed");
+            }
+            System.out.print(RandomLosses.toToml(seed));
+            return;
+        }
         if (faults < 0 || listeners < 1 || !(settleS >= 1 && settleS <= 600)) {
             throw new IllegalArgumentException("--faults and --listeners must be positive, and --settle from 1 to 600");
         }

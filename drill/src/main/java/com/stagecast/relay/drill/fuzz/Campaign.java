@@ -4,6 +4,7 @@ import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Simulates a run of seeds on several threads, each in a world of its own, and sums up. */
 public final class Campaign {
-    private static final List<Key> WATCHED = List.of(Key.GAP_MS, Key.REJOIN_S, Key.CONTROL_BACK_S, Key.STALE_SEND_S);
+    /** Besides those on which a scenario sets a limit or a goal. */
+    private static final List<Key> WATCHED = List.of(
+            Key.GAP_MS,
+            Key.GAP_MS_AS_HEARD,
+            Key.CONCEALED_MS,
+            Key.STANDBY_SHARE,
+            Key.REJOIN_S,
+            Key.CONTROL_BACK_S,
+            Key.STALE_SEND_S);
 
     private final Map<Key, SeedRun> worst = new EnumMap<>(Key.class);
     private long schedules;
@@ -33,7 +43,8 @@ public final class Campaign {
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long i = taken.getAndIncrement(); i < seeds; i = taken.getAndIncrement()) {
-                campaign.add(SeedRun.run(scenarios.apply(firstSeed + i)), onFailure);
+                Scenario scenario = scenarios.apply(firstSeed + i);
+                campaign.add(scenario, SeedRun.run(scenario), onFailure);
             }
         };
         List<Thread> workers = IntStream.range(0, threads)
@@ -62,14 +73,17 @@ public final class Campaign {
         return lines;
     }
 
-    private synchronized void add(SeedRun run, Consumer<SeedRun> onFailure) {
+    private synchronized void add(Scenario scenario, SeedRun run, Consumer<SeedRun> onFailure) {
         schedules++;
         faults += run.faults();
         handoffs += run.handoffs();
         deliveries += (long) value(run, Key.DELIVERIES);
-        WATCHED.stream()
+        Stream.of(WATCHED, scenario.limits().keySet(), scenario.goal().keySet())
+                .flatMap(Collection::stream)
+                .filter(key -> !key.isViolation())
                 .filter(run.values()::containsKey)
-                .forEach(key -> worst.merge(key, run, (a, b) -> value(a, key) >= value(b, key) ? a : b));
+                .forEach(key ->
+                        worst.merge(key, run, (a, b) -> Report.breaks(key, value(b, key), value(a, key)) ? b : a));
         if (!run.violations().isEmpty()) {
             failed++;
             onFailure.accept(run);

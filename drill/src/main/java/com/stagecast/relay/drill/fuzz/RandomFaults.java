@@ -164,23 +164,7 @@ final class RandomFaults {
 
     private void add(double atS, double forS, String role, String pick, String kind) {
         count++;
-        tables.append("""
-                [[faults]]
-                at_s = %s
-                for_s = %s
-                do = "%s"
-                role = "%s"
-                pick = "%s"
-                """.formatted(text(atS), text(forS), kind, role, pick));
-        tables.append(
-                switch (kind) {
-                    case "lossy" -> "loss = " + text(dice.between(0.05, 0.9)) + "\n";
-                    case "delay" -> "by_ms = " + text(dice.anySize(20, 900)) + "\n";
-                    case "clock_step" -> "by_ms = " + text(dice.between(-40_000, 40_000)) + "\n";
-                    case "slow_disk" -> "sync_ms = " + text(dice.anySize(20, 600)) + "\n";
-                    case "crash_loop" -> "up_s = " + text(dice.between(0.2, 1.5)) + "\nduplicate = 0.3\n";
-                    default -> "";
-                });
+        tables.append(table(dice, atS, forS, role, pick, kind));
         if (kind.equals("partition")) {
             tables.append("handoff_after_ms = ")
                     .append(text(dice.between(0, 300)))
@@ -191,6 +175,26 @@ final class RandomFaults {
                     .append('\n');
         }
         tables.append('\n');
+    }
+
+    /** One fault, with the numbers that its kind needs. */
+    static String table(Dice dice, double atS, double forS, String role, String pick, String kind) {
+        return """
+                [[faults]]
+                at_s = %s
+                for_s = %s
+                do = "%s"
+                role = "%s"
+                pick = "%s"
+                """.formatted(text(atS), text(forS), kind, role, pick)
+                + switch (kind) {
+                    case "lossy" -> "loss = " + text(dice.between(0.05, 0.9)) + "\n";
+                    case "delay" -> "by_ms = " + text(dice.anySize(20, 900)) + "\n";
+                    case "clock_step" -> "by_ms = " + text(dice.between(-40_000, 40_000)) + "\n";
+                    case "slow_disk" -> "sync_ms = " + text(dice.anySize(20, 600)) + "\n";
+                    case "crash_loop" -> "up_s = " + text(dice.between(0.2, 1.5)) + "\nduplicate = 0.3\n";
+                    default -> "";
+                };
     }
 
     @Override

@@ -52,7 +52,7 @@ final class Place {
     }
 
     boolean isSeated() {
-        return visit != null && visit.isListening();
+        return visit != null && visit.isSeated();
     }
 
     boolean sitsIn(String cell) {

@@ -87,8 +87,13 @@ final class Visit implements ListenerEvents {
     }
 
     /** Whether it has a seat, and its SDK has not given up on that. */
-    boolean isListening() {
+    private boolean isListening() {
         return seating != null && !reconnecting;
+    }
+
+    /** A listener in a tunnel is still part of the load, though its SDK says that it is reconnecting. */
+    boolean isSeated() {
+        return isListening() || (seating != null && ear.isStalled(stage.nowNs()));
     }
 
     boolean hasHeard() {

@@ -82,6 +82,11 @@ public final class Ear {
         return lastSlot >= 0;
     }
 
+    /** Whether its own link or device is holding it back, or has only just stopped. */
+    public boolean isStalled(long nowNs) {
+        return link.wasStalled(nowNs - Timing.SECOND, nowNs);
+    }
+
     /** Its wait for a first frame is one for a free seat. */
     public void onOverload() {
         waitsAs = Wait.Kind.OVERLOAD;
@@ -180,10 +185,15 @@ public final class Ear {
         return (double) played / (played + missed);
     }
 
-    /** The speech that its own link kept from it is taken off the start. */
+    /**
+     * The speech that its own link kept from it is taken off the start, and so are the two round trips in which a new
+     * address is proved.
+     */
     private void closeLastSilence(long nowNs) {
         long sinceNs = hasHeard() ? script.captureNs(lastSlot + 1) : Math.min(seatedNs, nowNs);
         long ownNs = link.outageInSpeechNs(sinceNs, nowNs, script, 0);
+        ownNs += 2 * link.roundTripNs() * link.addressChangesNs(nowNs).size();
+        ownNs = Math.min(ownNs, script.speechNs(sinceNs, nowNs));
         long fromNs = sinceNs;
         for (long leftNs = ownNs; leftNs > 0; leftNs = ownNs - script.speechNs(sinceNs, fromNs)) {
             fromNs += Math.max(leftNs, Timing.MS);

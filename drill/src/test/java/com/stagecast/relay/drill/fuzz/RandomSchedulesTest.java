@@ -2,8 +2,11 @@ package com.stagecast.relay.drill.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.programme.Programme;
+import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +40,24 @@ class RandomSchedulesTest {
         for (long seed = 0; seed < 300; seed++) {
             assertThat(scenario(seed, seed % 2 == 0).faults()).hasSizeGreaterThanOrEqualTo(RandomScenario.USUAL_FAULTS);
         }
+    }
+
+    @Test
+    void schedulesOfLossesCoverWhatTheFailoverMustSurvive() {
+        List<Scenario> all = LongStream.rangeClosed(1, 300)
+                .mapToObj(seed -> Scenario.parse(RandomLosses.toToml(seed)))
+                .toList();
+
+        assertThat(all)
+                .anyMatch(each -> each.faults().isEmpty() && each.limits().containsKey(Key.STANDBY_SHARE))
+                .anyMatch(each -> each.faults().size() == 1 && each.limits().containsKey(Key.SETTLED_GAP_MS))
+                .anyMatch(each -> new Programme(each).isSecondLoss(0, each.runNs()))
+                .anyMatch(each -> each.listenerLinks().getLast().link().bursts() == Bursts.TIME)
+                .anyMatch(each -> each.scale().servers().perMachine().contains(3))
+                .anyMatch(each -> each.rooms().getFirst().listeners()
+                        == each.scale().cells()
+                                * each.scale().voiceServersPerCell()
+                                * each.scale().seatsPerServer());
     }
 
     private static void assertHeld(SeedRun run) {

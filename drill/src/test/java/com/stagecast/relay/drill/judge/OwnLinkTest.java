@@ -82,6 +82,15 @@ class OwnLinkTest {
     }
 
     @Test
+    void aListenerThatNeverGetsOverANewAddressIsSilentFromTwoRoundTripsOn() {
+        Broadcast run = new Broadcast(1, "");
+        Ear ear = run.seat();
+        run.play(ear, run.firstSlot, run.slotAt(6));
+        ear.link().onAddressChange(5900 * MS, 200 * MS);
+        assertThat(run.judge().value(Key.GAP_MS)).isCloseTo(3600, within(21.0));
+    }
+
+    @Test
     void eachOfTwoChangesInOneSilenceIsTimedByItself() {
         Broadcast run = new Broadcast(1, "");
         Ear ear = run.seat();

@@ -29,6 +29,7 @@ class ScenarioTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     speeker = 2 | unknown key rooms[1].speeker
+                    [link.a];burst_ms = 3;burst_packets = 2 | exclude each other
                     [link.a];rtt = 3 | unknown key link.a.rtt
                     [pass];gap = 3 | unknown key pass.gap
                     [pass];zero = ['gaps'] | pass.zero must be one of
@@ -136,8 +137,25 @@ class ScenarioTest {
         assertThat(scenario.faults()).isNotEqualTo(scenario.withSeed(2).faults());
     }
 
+    @Test
+    void burstsCanBeCountedTheOtherWay() {
+        Scenario timed = Scenario.parse("listener_links = { a = 1 }\nlink.a = { loss = 0.1, burst_ms = 80 }\n" + LEAST);
+        Link counted =
+                timed.withBursts(Bursts.PACKETS).listenerLinks().getFirst().link();
+
+        assertThat(timed.listenerLinks().getFirst().link().bursts()).isEqualTo(Bursts.TIME);
+        assertThat(counted.bursts()).isEqualTo(Bursts.PACKETS);
+        assertThat(counted.burstPackets(new SplittableRandom(1))).isEqualTo(4);
+    }
+
+    @Test
+    void machinesMustHoldEveryVoiceServerOfACell() {
+        assertThatThrownBy(() -> Scenario.parse(LEAST.replace("cells = 2,", "cells = 2, machines = [1, 1],")))
+                .hasMessageContainingAll("scale.machines", "1 in all");
+    }
+
     private static List<Path> shipped() throws IOException {
-        try (Stream<Path> files = Files.list(SHIPPED)) {
+        try (Stream<Path> files = Files.walk(SHIPPED)) {
             return files.filter(file -> file.toString().endsWith(".toml"))
                     .sorted()
                     .toList();
