@@ -551,6 +551,7 @@ components:
             properties:
               name: { type: string }
               health: { $ref: "#/components/schemas/Health" }
+              build: { type: string, description: "The version that it runs, or empty if it is not heard." }
               roles: { $ref: "#/components/schemas/Roles" }
               cell: { type: string }
               lane: { $ref: "#/components/schemas/Lane" }

@@ -15,6 +15,7 @@ import com.stagecast.relay.cli.cluster.PrepareCommand;
 import com.stagecast.relay.cli.cluster.TokenCommand;
 import com.stagecast.relay.cli.cluster.UpCommand;
 import com.stagecast.relay.cli.records.RecordsCommand;
+import com.stagecast.relay.core.Build;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -127,7 +128,7 @@ public final class Main {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"stagecast " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"stagecast " + Build.VERSION};
         }
     }
 }

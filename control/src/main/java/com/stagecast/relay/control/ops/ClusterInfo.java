@@ -41,10 +41,11 @@ public record ClusterInfo(
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}
 
-    /** {@code listeners} and {@code vitals} are those of a voice server that is up, and otherwise zero. */
+    /** {@code listeners} and {@code vitals} are those of a voice server that is up, and otherwise zero. {@code build} is empty unless it is heard. */
     public record NodeInfo(
             String name,
             Health health,
+            String build,
             List<Role> roles,
             String cell,
             Lane lane,

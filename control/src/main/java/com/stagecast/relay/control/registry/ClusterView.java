@@ -4,6 +4,7 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.uplink.CellRecords.Server;
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
@@ -14,6 +15,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -35,9 +37,11 @@ final class ClusterView {
         this.voters = voters;
     }
 
-    ClusterInfo describe(String leader, CellSurvey.Replies<List<Server>> replies) {
-        List<ClusterInfo.NodeInfo> nodes =
-                catalog.nodes().stream().map(node -> describe(node, replies)).toList();
+    ClusterInfo describe(
+            String leader, CellSurvey.Replies<List<Server>> replies, Map<String, Map<String, String>> buildsByCell) {
+        List<ClusterInfo.NodeInfo> nodes = catalog.nodes().stream()
+                .map(node -> describe(node, replies, buildOf(node, buildsByCell)))
+                .toList();
         return new ClusterInfo(
                 catalog.version(),
                 leader,
@@ -79,7 +83,7 @@ final class ClusterView {
                         .toList());
     }
 
-    private ClusterInfo.NodeInfo describe(Node node, CellSurvey.Replies<List<Server>> replies) {
+    private ClusterInfo.NodeInfo describe(Node node, CellSurvey.Replies<List<Server>> replies, String build) {
         Optional<Server> server = replies.byCell().getOrDefault(node.cell(), List.of()).stream()
                 .filter(each -> each.name().equals(node.name()))
                 .findFirst();
@@ -95,6 +99,7 @@ final class ClusterView {
         return new ClusterInfo.NodeInfo(
                 node.name(),
                 health,
+                build,
                 node.roles(),
                 node.cell(),
                 node.lane(),
@@ -106,6 +111,18 @@ final class ClusterView {
                 server.map(Server::listeners).orElse(0L),
                 server.map(Server::vitals).orElse(Vitals.UNKNOWN),
                 node.drainByMs());
+    }
+
+    private String buildOf(Node node, Map<String, Map<String, String>> buildsByCell) {
+        if (node.name().equals(self)) {
+            return Build.VERSION;
+        }
+        return node.roles().stream()
+                .flatMap(role -> Stream.ofNullable(mesh.link(node.name(), role)))
+                .map(Link::build)
+                .findFirst()
+                .orElseGet(
+                        () -> buildsByCell.getOrDefault(node.cell(), Map.of()).getOrDefault(node.name(), ""));
     }
 
     private static Health health(boolean up) {

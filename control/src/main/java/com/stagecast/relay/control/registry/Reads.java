@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Answers a read from a state that has caught up with the log. */
@@ -47,10 +48,28 @@ final class Reads {
             case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), done::accept);
             case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
             case Read.ListPresence r -> listeners.presence(room(r.room()), r.cursor(), done::accept);
-            case Read.GetCluster _ ->
-                survey.<List<CellRecords.Server>>ask(
-                        _ -> new Question.Servers(), replies -> done.accept(cluster.describe(leader, replies)));
+            case Read.GetCluster _ -> describeCluster(leader, done);
         }
+    }
+
+    /** Asks both questions at once, so that a silent cell is waited for only once. */
+    private void describeCluster(String leader, Consumer<Object> done) {
+        List<CellSurvey.Replies<List<CellRecords.Server>>> servers = new ArrayList<>();
+        List<CellSurvey.Replies<Map<String, String>>> builds = new ArrayList<>();
+        Runnable finish = () -> {
+            if (!servers.isEmpty() && !builds.isEmpty()) {
+                done.accept(cluster.describe(
+                        leader, servers.getFirst(), builds.getFirst().byCell()));
+            }
+        };
+        survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
+            servers.add(replies);
+            finish.run();
+        });
+        survey.<Map<String, String>>ask(_ -> new Question.Builds(), replies -> {
+            builds.add(replies);
+            finish.run();
+        });
     }
 
     Read.Webhooks webhooks() {

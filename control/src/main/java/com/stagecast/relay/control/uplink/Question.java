@@ -8,6 +8,8 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What the registry asks a cell. Cells report nothing unasked, so the registry's work follows its callers and not the
@@ -55,6 +57,21 @@ public sealed interface Question<R> {
         }
     }
 
+    /** Which build each voice server and bridge runs, by its name. */
+    record Builds() implements Question<Map<String, String>> {
+        @Override
+        public void writeReply(Writer out, Map<String, String> reply) {
+            out.list(reply.entrySet(), (w, each) -> w.text(each.getKey()).text(each.getValue()));
+        }
+
+        @Override
+        public Map<String, String> readReply(Reader in) {
+            Map<String, String> builds = new TreeMap<>();
+            in.list(r -> Map.entry(r.text(), r.text())).forEach(each -> builds.put(each.getKey(), each.getValue()));
+            return builds;
+        }
+    }
+
     /** Asks for the events from a sequence number on, or with 0 only for the next number. */
     record Presence(long room, long from) implements Question<PresenceLog.Page> {
         @Override
@@ -98,6 +115,7 @@ public sealed interface Question<R> {
             case Listeners(long room, String after, int limit) ->
                 out.u8(3).varint(room).text(after).varint(limit);
             case Servers() -> out.u8(4);
+            case Builds() -> out.u8(20);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
         };
     }
@@ -110,6 +128,7 @@ public sealed interface Question<R> {
             case 3 -> new Listeners(in.varint(), in.text(), Math.min(in.count(), MAX_ITEMS));
             case 4 -> new Servers();
             case 5 -> new Presence(in.varint(), in.varint());
+            case 20 -> new Builds();
             default -> throw new MalformedException("unknown question");
         };
     }

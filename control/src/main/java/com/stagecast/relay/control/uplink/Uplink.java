@@ -12,7 +12,9 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 
 /**
  * A room server's side of its links to the registry. It passes fence messages between the cell's bridges and the
@@ -83,6 +85,7 @@ public final class Uplink {
         switch (question) {
             case Question.Count count -> reply(from, nonce, count, records.count(count.room()));
             case Question.Servers servers -> reply(from, nonce, servers, records.servers());
+            case Question.Builds builds -> reply(from, nonce, builds, builds());
             case Question.Presence since -> reply(from, nonce, since, presence.read(since.room(), since.from()));
             case Question.Listeners page ->
                 reply(from, nonce, page, records.listeners(page.room(), page.after(), page.limit()));
@@ -92,6 +95,14 @@ public final class Uplink {
                         find.participant(),
                         seat -> reply(from, nonce, find, seat == null ? List.of() : List.of(seat)));
         }
+    }
+
+    private Map<String, String> builds() {
+        Map<String, String> builds = new TreeMap<>();
+        for (Role role : List.of(Role.VOICE, Role.BRIDGE)) {
+            mesh.links(role).forEach(link -> builds.put(link.node(), link.build()));
+        }
+        return builds;
     }
 
     private <R> void reply(Link to, long nonce, Question<R> question, R reply) {

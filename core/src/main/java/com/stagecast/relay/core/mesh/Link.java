@@ -1,9 +1,11 @@
 package com.stagecast.relay.core.mesh;
 
 import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -40,6 +42,7 @@ public final class Link {
     private long answeredNs;
     private long answeringSinceNs;
     private long catalogVersion;
+    private String build = "";
     private int sessions;
 
     Link(Env env, String node, Role role, String cell, boolean dialed) {
@@ -100,6 +103,11 @@ public final class Link {
     /** The catalog version that the other end last claimed to have. */
     public long catalogVersion() {
         return catalogVersion;
+    }
+
+    /** The build that the other end says it runs, or the empty text while it is down. */
+    public String build() {
+        return isUp() ? build : "";
     }
 
     /** Sends a message that starts with its {@link Topic}. Before the first session it goes nowhere. */
@@ -187,6 +195,13 @@ public final class Link {
 
     private boolean hasMissedAPing() {
         return env.nowNs() - answeredNs > PING_INTERVAL_NS * 3 / 2;
+    }
+
+    void runs(String version) {
+        if (version.length() > Build.MAX_VERSION_LENGTH) {
+            throw new MalformedException("a build's version is too long");
+        }
+        build = version;
     }
 
     void claims(long version) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
@@ -308,12 +309,14 @@ public final class Mesh implements Machine {
         link.send(out.clear()
                 .choice(Topic.PING)
                 .varint(env.nowNs())
-                .varint(catalog().version()));
+                .varint(catalog().version())
+                .text(Build.VERSION));
     }
 
     private void onPing(Link link, Reader in) {
         link.send(out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000));
         feed.onClaim(link, in.varint());
+        link.runs(in.text());
     }
 
     private void onPong(Link link, Reader in) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.Response;
@@ -57,6 +58,7 @@ final class Health {
     private void measureProcess() {
         Runtime runtime = Runtime.getRuntime();
         Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        process.get("build_info:" + Build.VERSION).set(1);
         process.get("ready").set(whyNotReady().isEmpty() ? 1 : 0);
         process.get("cpu_ms_total").set(cpu.toMillis());
         process.get("uptime_ms").set(ManagementFactory.getRuntimeMXBean().getUptime());

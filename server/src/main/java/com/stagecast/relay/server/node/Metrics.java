@@ -5,7 +5,9 @@ import com.stagecast.relay.protocol.env.Counters;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricMetadata;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
@@ -16,9 +18,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Turns counters into Prometheus's text format. A counter's own label is {@code reason} for drops, else {@code kind}. */
+/** Turns counters into Prometheus's text format. A counter's own label is {@code kind} unless it is listed here. */
 final class Metrics {
     private static final String TOTAL = "_total";
+    private static final Map<String, String> OWN_LABELS = Map.of("dropped_total", "reason", "build_info", "version");
 
     private Metrics() {}
 
@@ -28,7 +31,7 @@ final class Metrics {
             String[] parts = key.split(":", 2);
             Labels labels = Labels.of("node", node, "cell", cell, "role", role);
             if (parts.length == 2) {
-                labels = labels.add(parts[0].equals("dropped_total") ? "reason" : "kind", parts[1]);
+                labels = labels.add(OWN_LABELS.getOrDefault(parts[0], "kind"), parts[1]);
             }
             families.computeIfAbsent(parts[0], name -> new HashMap<>()).put(labels, value);
         }));
@@ -55,6 +58,13 @@ final class Metrics {
                     .value(value.doubleValue())
                     .build()));
             return family.build();
+        }
+        if (counter.endsWith("_info")) {
+            return new InfoSnapshot(
+                    new MetricMetadata(name.replaceFirst("_info$", "")),
+                    values.keySet().stream()
+                            .map(InfoSnapshot.InfoDataPointSnapshot::new)
+                            .toList());
         }
         GaugeSnapshot.Builder family = GaugeSnapshot.builder().name(name);
         values.forEach((labels, value) -> family.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()

@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
@@ -129,6 +130,9 @@ class RunningNodeTest {
         assertThat(probe("one", "/metrics"))
                 .containsPattern("stagecast_canary_frames_total\\{.*role=\"voice\".*} [1-9]")
                 .containsPattern("stagecast_udp_received_total\\{.*role=\"canary\".*} [1-9]");
+
+        assertThat(probe("one", "/metrics"))
+                .containsPattern("stagecast_build_info\\{.*version=\"" + Build.VERSION + "\".*} 1");
 
         admin(new Write.Drain(Write.Target.NODE, "one", 1, true));
         await(() -> canary() == CanaryState.DEAF);

@@ -6,7 +6,9 @@ import static com.stagecast.relay.system.cells.Show.ROOM;
 import static com.stagecast.relay.system.cells.Show.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.rig.Scale;
@@ -88,6 +90,17 @@ class CellOperationsTest {
 
         assertThat(tally(fans, Seating::cell)).containsOnlyKeys(added);
         assertThat(tally(fans, Seating::server)).containsKey(server.name());
+    }
+
+    @Test
+    void showsTheBuildOfEveryNodeThatIsUp() {
+        Node lost = show.nodes(Role.VOICE, ONE).getFirst();
+        show.cluster.fleet().kill(lost);
+        show.runFor(SECOND);
+
+        assertThat(show.cluster.ok(new Read.GetCluster()).nodes())
+                .allSatisfy(node ->
+                        assertThat(node.build()).isEqualTo(node.name().equals(lost.name()) ? "" : Build.VERSION));
     }
 
     private void assertUndisturbed(List<Fan> fans) {

@@ -1,0 +1,15 @@
+package com.stagecast.relay.core;
+
+import java.util.Objects;
+
+/** Which build this is. */
+public final class Build {
+    /** The release's number and a digest of its sources, which the launcher has Maven write into every jar. */
+    public static final String VERSION =
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged");
+
+    /** The most that another node may claim as its version. */
+    public static final int MAX_VERSION_LENGTH = 64;
+
+    private Build() {}
+}
