@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Cohort} on the server that its players called. */
 final class OwnedCohort {
     final Cohort stream;
+    final Playback.Placed placed;
     final @Nullable Node standby;
     final Set<Player> players = new LinkedHashSet<>();
 
@@ -26,15 +27,24 @@ final class OwnedCohort {
     private boolean standbyForgot;
     private long ageNs;
 
-    OwnedCohort(Env env, VoiceServer voice, SendQueue queue, Heartbeat heartbeat, long room, @Nullable Node standby) {
+    OwnedCohort(Env env, VoiceServer voice, SendQueue queue, Heartbeat heartbeat, Playback.Placed placed) {
         this.env = env;
         this.voice = voice;
         this.heartbeat = heartbeat;
-        this.standby = standby;
+        this.placed = placed;
+        long room = placed.room();
+        standby = placed.standby() == null ? null : placed.standby().server();
         Numbering numbering = standby == null ? Numbering.unshared() : Numbering.ofOwner();
         stream = new Cohort(env, queue, env.random().nextLong(), room, numbering, () -> heartbeat.moved(this));
         watch = voice.local().watch(room, this::onFrame);
         heartbeat.add(this);
+    }
+
+    void remove(Player player) {
+        players.remove(player);
+        if (placed.standby() != null) {
+            placed.standby().release();
+        }
     }
 
     boolean hasLiveStandby() {

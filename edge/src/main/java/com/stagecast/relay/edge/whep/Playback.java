@@ -8,6 +8,7 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
+import com.stagecast.relay.media.roster.Reservation;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Env;
@@ -17,13 +18,12 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** WHEP on one voice server: the players that called it, and those that it stands by for. */
 public final class Playback {
-    /** Small enough to spread a dead server's players over the cell, and large enough to keep heartbeats few. */
-    private static final int PLAYERS_PER_COHORT = 250;
-
     private static final int BUSY_RETRY_MS = 1000;
 
     final WebRtcPort port;
@@ -39,7 +39,10 @@ public final class Playback {
     private final SendQueue queue = new SendQueue();
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<OwnedCohort> fillingByRoom = new Long2ObjectOpenHashMap<>();
+    private final Map<Placed, OwnedCohort> filling = new HashMap<>();
+
+    /** A room's players who have the same standby, or none, are one cohort. */
+    record Placed(long room, @Nullable Reservation standby) {}
 
     public Playback(NodeContext context, VoiceServer voice, WebRtcPort port, Timers timers) {
         this.env = context.env();
@@ -50,7 +53,7 @@ public final class Playback {
         outbox = new Outbox(env, voice.mesh(), timers);
         pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
         heartbeat = new Heartbeat(voice.mesh(), self.name());
-        standby = new Standby(env, voice, port, queue, self.seats());
+        standby = new Standby(env, voice, port, queue);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
@@ -73,25 +76,21 @@ public final class Playback {
     void remove(Player player, OwnedCohort cohort) {
         players.remove(player.id());
         env.counters().get("whep_players").set(players.size());
-        cohort.players.remove(player);
+        cohort.remove(player);
         if (cohort.players.isEmpty()) {
             cohort.close();
             cohorts.remove(cohort.stream.id);
-            fillingByRoom.remove(cohort.stream.room, cohort);
+            filling.remove(cohort.placed, cohort);
         }
     }
 
     private OwnedCohort cohortFor(long room) {
-        OwnedCohort cohort = fillingByRoom.get(room);
-        boolean full = cohort != null && cohort.players.size() >= PLAYERS_PER_COHORT;
-        if (cohort != null && cohort.hasLiveStandby() && !full) {
-            return cohort;
-        }
-        Node peer = voice.peers().standby(room);
-        if (cohort == null || full || peer != null || cohort.standby != null) {
-            cohort = new OwnedCohort(env, voice, queue, heartbeat, room, peer);
+        Placed placed = new Placed(room, voice.standbys().reserve(room));
+        OwnedCohort cohort = filling.get(placed);
+        if (cohort == null || (cohort.standby != null && !cohort.hasLiveStandby())) {
+            cohort = new OwnedCohort(env, voice, queue, heartbeat, placed);
             cohorts.put(cohort.stream.id, cohort);
-            fillingByRoom.put(room, cohort);
+            filling.put(placed, cohort);
         }
         return cohort;
     }

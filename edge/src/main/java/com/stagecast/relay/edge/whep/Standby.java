@@ -29,18 +29,16 @@ final class Standby {
     final WebRtcPort port;
 
     private final SendQueue queue;
-    private final int capacity;
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<StandbyCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, Long> beatNsByOwner = new HashMap<>();
     private long lookedNs;
 
-    Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue, int seats) {
+    Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue) {
         this.queue = queue;
         this.env = env;
         this.voice = voice;
         this.port = port;
-        capacity = 2 * seats;
     }
 
     void onMessage(Link from, Message kind, long id, Reader in) {
@@ -88,7 +86,7 @@ final class Standby {
 
     private boolean expect(Link owner, long cohortId, long room, IceCredentials credentials) {
         StandbyCohort cohort = cohorts.get(cohortId);
-        if (wards.size() >= capacity || (cohort != null && cohort.isTakenForGood())) {
+        if (wards.size() >= voice.peers().mostStandbys() || (cohort != null && cohort.isTakenForGood())) {
             return false;
         }
         if (cohort == null) {

@@ -15,6 +15,9 @@ public final class Claim {
     @Nullable
     Claim next;
 
+    @Nullable
+    Reservation standby;
+
     private final long room;
     private final String participant;
 
@@ -43,6 +46,16 @@ public final class Claim {
         this.generation = generation;
         this.state = state;
         this.holder = holder;
+    }
+
+    void setStandby(@Nullable Reservation next) {
+        if (standby != null) {
+            standby.release();
+        }
+        standby = next;
+        if (next != null) {
+            next.listeners++;
+        }
     }
 
     Seat seat() {

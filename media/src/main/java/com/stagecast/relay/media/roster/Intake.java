@@ -34,6 +34,14 @@ public final class Intake {
         flooded |= !withTurn;
     }
 
+    /**
+     * How many of its free seats to offer until the next report. With a line at its door that is as many as it has just
+     * taken, so that a cold or slow server does not collect the crowd.
+     */
+    int offer(int free) {
+        return turnedAway > 0 || share < ALL ? Math.min(free, taken + 1) : free;
+    }
+
     /** Corrects the share by what has happened since the last call. It doubles if nobody was turned away. */
     int nextShare() {
         if (flooded || share < ALL) {

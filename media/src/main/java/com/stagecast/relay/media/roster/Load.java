@@ -11,34 +11,41 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  *
  * @param serving whether it has a catalog and a feed
  * @param committing whether it reaches its directory
- * @param crowds its listeners in each room that has many
- * @param seatsCanaries whether it tells a canary from a listener, which older builds do not
+ * @param busy whether it has no time for work that can wait
+ * @param seatsTaken which passes its seats when it has inherited listeners
+ * @param forJoins how many newcomers it asks the doors for
+ * @param forTickets how many listeners of the cell's other servers it asks them for
  * @param intake the thousandths of its newcomers that a door should send on
+ * @param crowds its listeners in each room that has many
  */
 record Load(
-        boolean serving, boolean committing, int seatsTaken, Long2IntMap crowds, boolean seatsCanaries, int intake) {
+        boolean serving,
+        boolean committing, boolean busy,
+        int seatsTaken,
+        int forJoins,
+        int forTickets,
+        int intake,
+        Long2IntMap crowds) {
     /** As many as fit a datagram, with 8 bytes for a room and 3 for its count. */
     static final int MAX_CROWDS = 100;
 
     Writer write(Writer out) {
-        out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).varint(seatsTaken);
+        out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).bool(busy);
+        out.varint(seatsTaken).varint(forJoins).varint(forTickets).varint(intake);
         return out.list(
-                        crowds.long2IntEntrySet(),
-                        (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()))
-                .bool(seatsCanaries)
-                .varint(intake);
+                crowds.long2IntEntrySet(),
+                (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()));
     }
 
     static Load read(Reader in) {
-        boolean serving = in.bool();
-        boolean committing = in.bool();
-        int seatsTaken = in.count();
+        return new Load(in.bool(), in.bool(), in.bool(), in.count(), in.count(), in.count(), in.count(), readCrowds(in));
+    }
+
+    private static Long2IntMap readCrowds(Reader in) {
         Long2IntMap crowds = new Long2IntLinkedOpenHashMap();
         for (int left = in.count(); left > 0; left--) {
             crowds.put(in.varint(), in.count());
         }
-        boolean seatsCanaries = in.remaining() > 0 && in.bool();
-        int intake = in.remaining() > 0 ? in.count() : Intake.ALL;
-        return new Load(serving, committing, seatsTaken, crowds, seatsCanaries, intake);
+        return crowds;
     }
 }

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -15,12 +16,13 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The voice servers of this cell, this one included: which are alive, how full, and where a room's listeners belong.
@@ -29,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
     private static final long REPORT_NS = 200 * Timing.MS;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
-    private static final int SEATS_WHEN_STRAINED = 20;
-
-    /** Not so few that the doors, which hear of it late, would all send their crowds to one server without a line. */
-    private static final int SEATS_WITH_A_LINE = 200;
-
     private static final int MIN_CROWD = Placement.LISTENERS_PER_SERVER / 2;
 
     private final Env env;
@@ -44,24 +41,34 @@ public final class Peers {
     private final Long2IntOpenHashMap crowdsElsewhere = new Long2IntOpenHashMap();
     private final Writer out = new Writer();
     private final Intake intake = new Intake();
+    private Machines machines = new Machines(List.of());
+    private int seats;
+    private int seatsWithReserve;
     private int seatsTaken;
-    private boolean strained;
-    private boolean line;
+    private int seatsOwed;
+    private int room = Integer.MAX_VALUE;
+    private boolean busy;
+    private int inheritance;
     private long reportAtNs;
-    private boolean stale;
+    private boolean stale = true;
     private boolean anyFlooded;
     private Placement forJoins = Placement.NONE;
     private Placement forTickets = Placement.NONE;
-    private Placement forStandbys = Placement.NONE;
 
-    private record Report(Load load, long atNs) {}
+    /** @param standingBy for how many of that server's listeners this one is the standby */
+    private record Report(Load load, int standingBy, long atNs) {}
 
     Peers(NodeContext context, Mesh mesh) {
         this.env = context.env();
         this.mesh = mesh;
         self = context.self();
         mesh.dialVoiceServers();
-        mesh.feed().watch(change -> stale |= change.touchesNodes());
+        mesh.feed().watch(change -> {
+            if (change.touchesNodes()) {
+                onNodes();
+            }
+        });
+        onNodes();
     }
 
     /** Whether a server of this cell has lately said that it serves. */
@@ -70,16 +77,30 @@ public final class Peers {
         return report != null && report.load().serving() && env.nowNs() - report.atNs() < SILENT_AFTER_NS;
     }
 
-    /** Whether a server of this cell has lately said anything of itself. */
-    public boolean hasReported(String node) {
-        return reports.containsKey(node);
+    /** How many more listeners this server would have if the machine that is worst for it were lost now. */
+    public int inheritance() {
+        return inheritance;
     }
 
-    /** A standby for one listener of a room: on another machine if the cell has one, and null if we are alone. */
-    public @Nullable Node standby(long room) {
-        refresh();
-        List<Node> picked = forStandbys.pick(room, listeners(room), 1, env.random());
-        return picked.isEmpty() ? null : picked.getFirst();
+    /** How many listeners this server may have before it turns newcomers away. */
+    public int seatsForNewcomers() {
+        return seats - seatsOwed;
+    }
+
+    /** How many it may stand by for. A sold-out cell asks for at most half, and more only once it has lost servers. */
+    public long mostStandbys() {
+        return 2L * seatsWithReserve;
+    }
+
+    /**
+     * Takes the measure of this server's processor and network.
+     *
+     * @param listeners how many more they would bear, which is all that the doors are asked for
+     * @param isBusy whether they have no time for work that can wait
+     */
+    public void setRoom(int listeners, boolean isBusy) {
+        room = listeners;
+        busy = isBusy;
     }
 
     /** The servers that can take a listener: by a join, or else by a ticket. */
@@ -118,21 +139,29 @@ public final class Peers {
                 crowdsElsewhere.keySet().longStream(), listenersByRoom.keySet().longStream());
     }
 
-    /** Whether the cell's canary is ours to run: all servers would seat it, and of those alive we are first by name. */
+    /** Whether the cell's canary is ours to run, since of the servers that are alive we are first by name. */
     public boolean runsCanary() {
-        return reports.entrySet().stream()
-                .allMatch(each ->
-                        each.getValue().load().seatsCanaries() && each.getKey().compareTo(self.name()) >= 0);
+        return reports.keySet().stream().allMatch(name -> name.compareTo(self.name()) >= 0);
     }
 
-    /** A server whose network is full is offered, as a server or a standby, only if all the others are too. */
-    public void setStrained(boolean isStrained) {
-        strained = isStrained;
+    int seats() {
+        return seats;
     }
 
-    /** A server with a line at its door is offered less, so that a cold or slow one does not collect the crowd. */
-    public void setLine(boolean hasLine) {
-        line = hasLine;
+    boolean isOverfull() {
+        return seatsTaken > seats;
+    }
+
+    boolean isBusy() {
+ return busy;
+ }
+
+ int seatsToSpare(String name) {
+        Report report = reports.get(name);
+        Node node = mesh.catalog().node(name);
+        return report == null || node == null || !isLive(name) || report.load().busy()
+                ? 0
+                : node.seats() - report.load().seatsTaken();
     }
 
     void count(long room, int change) {
@@ -143,37 +172,67 @@ public final class Peers {
     }
 
     void onReport(Link from, Reader in) {
-        note(from.node(), Load.read(in));
+        note(from.node(), new Report(Load.read(in), in.count(), env.nowNs()));
     }
 
-    long onTick(long now, boolean feedAlive, boolean committing) {
+    long onTick(long now, boolean feedAlive, boolean committing, Standbys standbys) {
         if (now >= reportAtNs) {
             reportAtNs = now + REPORT_NS;
-            Load load = new Load(feedAlive, committing, seatsToReport(), crowds(), true, intake.nextShare());
-            note(self.name(), load);
-            load.write(out);
-            mesh.links(Role.VOICE).stream().filter(Link::isDialed).forEach(peer -> peer.send(out));
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
+            takeStock();
+            int joins = intake.offer(Math.max(0, Math.min(seatsForNewcomers() - seatsTaken, room)));
+            // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
+            int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
+            Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, intake.nextShare(), crowds());
+            note(self.name(), new Report(load, 0, now));
+            int length = load.write(out).length();
+            for (Link peer : mesh.links(Role.VOICE)) {
+                if (peer.isDialed()) {
+                    out.truncate(length);
+                    peer.send(out.varint(standbys.listenersOn(peer.node())));
+                }
+            }
             stale = true;
             refresh();
         }
         return reportAtNs;
     }
 
-    private int seatsToReport() {
-        Node current = mesh.catalog().node(self.name());
-        // In a flood the doors keep the lines short, and weights that came and went would upset them.
-        if (current == null || !(strained || line || anyFlooded)) {
-            return seatsTaken;
-        }
-        return Math.max(seatsTaken, current.seats() - (strained ? SEATS_WHEN_STRAINED : SEATS_WITH_A_LINE));
+    private void onNodes() {
+        Node current = Objects.requireNonNullElse(mesh.catalog().node(self.name()), self);
+        machines = new Machines(mesh.catalog().nodes(Role.VOICE, self.cell()));
+        seats = current.seats();
+        seatsWithReserve = Math.clamp(machines.seatsWithReserve(current), 0, Integer.MAX_VALUE);
+        env.counters().get("cell_has_reserve").set(machines.hasReserve() ? 1 : 0);
+        stale = true;
     }
 
-    private void note(String node, Load load) {
-        Report before = reports.put(node, new Report(load, env.nowNs()));
+    /** Those who sit in a reserve or on a draining server come before newcomers, so free seats are kept for them. */
+    private void takeStock() {
+        Map<Node, Integer> standingBy = new HashMap<>();
+        long freeHere = Math.max(0, seats - seatsTaken);
+        long free = freeHere;
+        long owed = 0;
+        for (Map.Entry<String, Report> each : reports.entrySet()) {
+            Node node = mesh.catalog().node(each.getKey());
+            if (node != null && !node.name().equals(self.name())) {
+                standingBy.put(node, each.getValue().standingBy());
+                int left = (node.drainByMs() == 0 ? node.seats() : 0)
+                        - each.getValue().load().seatsTaken();
+                free += Math.max(0, left);
+                owed += Math.max(0, -left);
+            }
+        }
+        seatsOwed = (int) (owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
+        inheritance = machines.worstLoss(standingBy);
+        env.counters().get("inheritance").set(inheritance);
+    }
+
+    private void note(String node, Report report) {
+        Report before = reports.put(node, report);
         stale |= before == null
-                || before.load().serving() != load.serving()
-                || before.load().committing() != load.committing();
+                || before.load().serving() != report.load().serving()
+                || before.load().committing() != report.load().committing();
     }
 
     private Long2IntMap crowds() {
@@ -201,31 +260,15 @@ public final class Peers {
                 report.load().crowds().forEach(crowdsElsewhere::addTo);
             }
             if (node != null && node.drainByMs() == 0 && isLive(name)) {
-                serving.add(
-                        new Placement.Server(node, node.seats() - report.load().seatsTaken()));
+                serving.add(new Placement.Server(node, report.load().forTickets()));
                 if (report.load().committing()) {
-                    committing.add(serving.getLast());
+                    committing.add(new Placement.Server(node, report.load().forJoins()));
                 }
             }
         });
         anyFlooded = reports.values().stream().anyMatch(report -> report.load().intake() < Intake.ALL);
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
-        forStandbys = new Placement(standbys(serving));
         env.counters().get("cell_servers_live").set(serving.size());
-    }
-
-    /** A lost server's listeners may overfill the others by half. Even past that, a standby is better than none. */
-    private List<Placement.Server> standbys(List<Placement.Server> serving) {
-        List<Placement.Server> others = serving.stream()
-                .filter(server -> !server.node().name().equals(self.name()))
-                .map(server -> new Placement.Server(
-                        server.node(),
-                        Math.max(1, server.freeSeats() + server.node().seats() / 2)))
-                .toList();
-        List<Placement.Server> apart = others.stream()
-                .filter(server -> !server.node().machine().equals(self.machine()))
-                .toList();
-        return apart.isEmpty() ? others : apart;
     }
 }

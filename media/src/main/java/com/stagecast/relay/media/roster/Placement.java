@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -42,8 +43,9 @@ public final class Placement {
 
     /** Up to {@code count} servers with a free seat, best first, for a room with this many listeners in the cell. */
     public List<Node> pick(long room, long listeners, int count, RandomGenerator random) {
-        long width = 1 + listeners / LISTENERS_PER_SERVER;
-        List<Server> left = width >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room);
+        int width = width(listeners);
+        List<Server> left =
+                width >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room, withSeats, Server::node);
         List<Node> picked = new ArrayList<>(count);
         for (; picked.size() < count && !left.isEmpty(); width--) {
             int among = Math.clamp(width, 1, left.size());
@@ -52,13 +54,19 @@ public final class Placement {
         return picked;
     }
 
-    private List<Server> ranked(long room) {
-        long[] keys = new long[withSeats.size()];
-        Arrays.setAll(keys, i -> (affinity(room, withSeats.get(i).node().name()) & ~INDEX_MASK) | i);
+    /** How many servers a room with this many listeners in the cell is spread over. */
+    static int width(long listeners) {
+        return Math.clamp(1 + listeners / LISTENERS_PER_SERVER, 1, Integer.MAX_VALUE);
+    }
+
+    /** Some servers in a room's own order. */
+    static <T> List<T> ranked(long room, List<T> servers, Function<T, Node> node) {
+        long[] keys = new long[servers.size()];
+        Arrays.setAll(keys, i -> (affinity(room, node.apply(servers.get(i)).name()) & ~INDEX_MASK) | i);
         Arrays.sort(keys);
-        List<Server> ranked = new ArrayList<>(keys.length);
+        List<T> ranked = new ArrayList<>(keys.length);
         for (long key : keys) {
-            ranked.add(withSeats.get((int) (key & INDEX_MASK)));
+            ranked.add(servers.get((int) (key & INDEX_MASK)));
         }
         return ranked;
     }

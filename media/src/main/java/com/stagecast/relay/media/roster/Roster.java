@@ -41,6 +41,7 @@ public final class Roster {
     private final Catalog catalog;
     private final Outbox outbox;
     private final Peers peers;
+    private final Standbys standbys;
     private final ClaimTable claims = new ClaimTable();
     private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
     private List<Claim> toSign = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class Roster {
         keys = context.keys();
         catalog = mesh.catalog();
         peers = new Peers(context, mesh);
+        standbys = new Standbys(env, mesh, context.self(), peers);
         outbox = new Outbox(env, mesh, new Outbox.Seats() {
             @Override
             public Iterable<Seat> all() {
@@ -128,6 +130,10 @@ public final class Roster {
         return peers;
     }
 
+    public Standbys standbys() {
+        return standbys;
+    }
+
     /** Sends what is due, and returns when to call again. */
     public long onTick() {
         long now = env.nowNs();
@@ -139,7 +145,7 @@ public final class Roster {
             sign();
         }
         boolean feedAlive = now < fedUntilNs && catalog.version() > 0;
-        return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable()));
+        return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable(), standbys));
     }
 
     /** Gives a seat up. Doing so again changes nothing. */
@@ -148,6 +154,7 @@ public final class Roster {
             return;
         }
         claim.state = Claim.State.RELEASED;
+        claim.setStandby(null);
         if (isCanary(claim.seat())) {
             return;
         }

@@ -137,7 +137,6 @@ final class Admission {
 
     /** Moves on the joins that wait for a feed. */
     void step(long nowNs) {
-        roster.peers().setLine(turns.hasLine(nowNs));
         if (!isFull(nowNs)) {
             turns.onRoom(nowNs);
         }

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.door.Door;
+import com.stagecast.relay.media.roster.Standbys;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;

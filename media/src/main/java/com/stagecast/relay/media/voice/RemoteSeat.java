@@ -1,7 +1,8 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.Allowance;
-import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.AudioKeys;
@@ -10,6 +11,7 @@ import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,6 @@ final class RemoteSeat extends Seat {
     private long missedAtNs;
     private long queueReportedNs;
     private boolean wantsRepeats;
-    private @Nullable Link standby;
-    private int standbySessions;
 
     /** When the hello came, and what a repeat of it is told. */
     private record Greeting(long helloNs, Reply answer) {}
@@ -69,7 +69,7 @@ final class RemoteSeat extends Seat {
     @Override
     void onJoined(Receipt receipt) {
         long nowNs = server.env.nowNs();
-        welcome(server.acknowledge(pass(), receipt), chooseStandby(""), nowNs);
+        welcome(server.acknowledge(pass(), receipt), advice(server.standbys.assign(claim(), "")), nowNs);
         catchUp(Mark.NONE, Mark.LAST, nowNs);
     }
 
@@ -135,8 +135,8 @@ final class RemoteSeat extends Seat {
             seats().close(this, null);
         } else if (state() == State.STANDING_BY) {
             place(nowNs);
-        } else if (!hasGoodStandby() && server.standbys.mayReplace(nowNs)) {
-            Reply.Standby advice = chooseStandby("");
+        } else {
+            Reply.Standby advice = advice(server.standbys.replace(claim(), ""));
             if (advice != null) {
                 server.send(session, advice);
             }
@@ -157,20 +157,20 @@ final class RemoteSeat extends Seat {
         greeting = null;
         leaseEndNs = nowNs + LEASE_NS;
         wantsRepeats = ping.wantsRepeats();
-        if (ping.wantsSeat() && state() == State.STANDING_BY) {
+        boolean takesOver = ping.wantsSeat() && state() == State.STANDING_BY;
+        if (takesOver) {
             seats().takeOver(this);
-        }
-        if (state() == State.CLOSED) {
-            return;
         }
         place(nowNs);
         Reply.Standby advice = null;
-        if (state() == State.SEATED) {
+        if (takesOver) {
+            advice = advice(server.standbys.replace(claim(), ping.avoid()));
+        } else if (state() == State.SEATED) {
             onLossReport(ping.missed(), nowNs);
-            if (standby == null || !standby.node().equals(ping.standby())) {
-                setStandby(server.standbys.linkTo(ping.standby()));
+            advice = advice(server.standbys.onPing(claim(), ping.standby(), ping.avoid(), nowNs));
+            if (advice == null && server.standbys.shouldMove(claim())) {
+                askToMove(false);
             }
-            advice = hasGoodStandby() || !server.standbys.mayReplace(nowNs) ? null : chooseStandby(ping.avoid());
         }
         Mark newest = server.fanOut.isBusy(nowNs) ? Mark.NONE : audience.broadcast.newest();
         server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, newest, advice));
@@ -257,21 +257,11 @@ final class RemoteSeat extends Seat {
         }
     }
 
-    /** A standby that has restarted has forgotten the listener, and shows it by a new session with this server. */
-    private boolean hasGoodStandby() {
-        return standby != null && standby.sessions() == standbySessions && server.standbys.isFit(standby);
+    private Claim claim() {
+        return Objects.requireNonNull(claim);
     }
 
-    private Reply.@Nullable Standby chooseStandby(String avoid) {
-        Reply.Standby advice = server.standbys.choose(audience.room, avoid);
-        if (advice != null) {
-            setStandby(server.standbys.linkTo(advice.name()));
-        }
-        return advice;
-    }
-
-    private void setStandby(@Nullable Link link) {
-        standby = link;
-        standbySessions = link == null ? 0 : link.sessions();
+    private static Reply.@Nullable Standby advice(@Nullable Node standby) {
+        return standby == null ? null : new Reply.Standby(standby.name(), standby.addressOf(Role.VOICE));
     }
 }

@@ -17,10 +17,6 @@ final class Rules {
         this.seed = seed;
     }
 
-    int seats() {
-        return self().seats();
-    }
-
     /** The Unix time by which this server or its cell must be empty, or 0 if neither is draining. */
     long drainByMs() {
         long nodeMs = self().drainByMs();

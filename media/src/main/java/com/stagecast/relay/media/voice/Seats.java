@@ -31,6 +31,7 @@ final class Seats {
     private final Roster roster;
     private final Rules rules;
     private final Queue<Seat> round = new ArrayDeque<>(); // closed seats drop out when their turn comes
+    private final int[] counts = new int[Seat.State.CLOSED.ordinal()];
     private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
     private int leftInRound;
     private int stepsLeft;
@@ -47,7 +48,7 @@ final class Seats {
     }
 
     int count(Seat.State state) {
-        return (int) byState[state.ordinal()].value();
+        return counts[state.ordinal()];
     }
 
     boolean isEmpty() {
@@ -55,12 +56,12 @@ final class Seats {
     }
 
     boolean isFull() {
-        return count(Seat.State.SEATED) + count(Seat.State.JOINING) >= rules.seats();
+        return count(Seat.State.SEATED) + count(Seat.State.JOINING)
+                >= roster.peers().seatsForNewcomers();
     }
 
-    /** Each listener has one standby, so twice the seats allows for servers that are unevenly filled. */
     boolean isFullOfStandbys() {
-        return count(Seat.State.STANDING_BY) >= 2L * rules.seats();
+        return count(Seat.State.STANDING_BY) >= roster.peers().mostStandbys();
     }
 
     void reserve(Seat seat) {
@@ -87,12 +88,8 @@ final class Seats {
         return list(seat);
     }
 
-    /** Seats a standby at once. A lost server's listeners may overfill the others by half, which bundling absorbs. */
+    /** Seats a standby at once, however many sit here: its place was reserved, above the seats. */
     void takeOver(Seat seat) {
-        if (count(Seat.State.SEATED) >= rules.seats() * 3L / 2) {
-            close(seat, Reason.OVERLOADED);
-            return;
-        }
         seat.claim = roster.resume(seat.audience.room, seat.participant, seat.generation, seat);
         setState(seat, Seat.State.SEATED);
         env.counters().get("takeovers_total").add(weight(seat));
@@ -133,6 +130,9 @@ final class Seats {
 
     /** Visits the next few seats. It is called every {@link #STEP_NS}. */
     void step(long nowNs) {
+        if (roster.standbys().step()) {
+            round.stream().filter(seat -> seat.state() == Seat.State.SEATED).forEach(seat -> seat.tend(nowNs));
+        }
         if (stepsLeft == 0) {
             stepsLeft = STEPS_PER_ROUND;
             leftInRound = round.size();
@@ -195,11 +195,16 @@ final class Seats {
 
     private void setState(Seat seat, Seat.State state) {
         if (seat.state() != Seat.State.CLOSED) {
-            byState[seat.state().ordinal()].add(-weight(seat));
+            add(seat.state(), -weight(seat));
         }
         if (state != Seat.State.CLOSED) {
-            byState[state.ordinal()].add(weight(seat));
+            add(state, weight(seat));
         }
         seat.setState(state);
+    }
+
+    private void add(Seat.State state, int change) {
+        counts[state.ordinal()] += change;
+        byState[state.ordinal()].add(change);
     }
 }

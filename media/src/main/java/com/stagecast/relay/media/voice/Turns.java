@@ -34,7 +34,6 @@ final class Turns {
     private final Allowance pace = new Allowance(DEAL_NS, STAMPEDE_NS);
     private long lastTurnNs;
     private long roomNs;
-    private long lineUntilNs;
 
     void onRoom(long nowNs) {
         roomNs = nowNs;
@@ -50,14 +49,8 @@ final class Turns {
         return pace.isSpent(nowNs);
     }
 
-    /** Whether a newcomer would only be given a turn. */
-    boolean hasLine(long nowNs) {
-        return nowNs < lineUntilNs;
-    }
-
     /** How long the next in line is to wait. */
     long next(long nowNs) {
-        lineUntilNs = nowNs + SOONEST_NS;
         if (!pace.trySpend(nowNs)) {
             return LATEST_NS; // More come than turns pass, and each early return would cost a join's time.
         }

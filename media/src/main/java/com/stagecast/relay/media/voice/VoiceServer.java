@@ -5,6 +5,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.media.roster.Standbys;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -44,13 +45,7 @@ public final class VoiceServer implements Machine {
         seats = new Seats(env, audiences, roster, rules);
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, fanOut);
         door = new Door(context, mesh, roster.peers());
-        remote = new RemoteListeners(
-                context,
-                admission,
-                seats,
-                fanOut,
-                new Standbys(mesh, roster, bundling, env.counters().get("listeners")),
-                door);
+        remote = new RemoteListeners(context, admission, seats, fanOut, roster.standbys(), door);
         local = new LocalListeners(env, admission, seats);
         mesh.serve(remote);
         mesh.feed().watch(seats::onChange);
@@ -62,6 +57,10 @@ public final class VoiceServer implements Machine {
 
     public Peers peers() {
         return roster.peers();
+    }
+
+    public Standbys standbys() {
+        return roster.standbys();
     }
 
     public Door door() {
@@ -87,7 +86,7 @@ public final class VoiceServer implements Machine {
             seats.step(nowNs);
             remote.step(nowNs);
             roster.setFeedAlive(audiences.isAnyFeedAlive());
-            roster.peers().setStrained(fanOut.congestion.isQueued(nowNs));
+            roster.peers().setRoom(fanOut.congestion.isQueued(nowNs) ? 1 : Integer.MAX_VALUE, bundling.isTight());
         }
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.

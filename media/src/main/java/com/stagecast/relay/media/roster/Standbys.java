@@ -1,0 +1,167 @@
+package com.stagecast.relay.media.roster;
+
+import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who stands by for each of this server's listeners. They are dealt over the servers of the other machines, in proportion
+ * to those servers' seats, and dealt again as servers come and go. Every server does the same for its own, so whichever
+ * machine is lost, each survivor inherits its share and no more.
+ *
+ * <p>A listener who needs a standby is given one at once. Only a busy server waits for each listener's next ping, which
+ * spreads the handshakes over a few seconds: the audio of now comes before the cover for a second loss.
+ *
+ * <p>A method that returns a server has just made it the listener's standby, and the listener is to be told.
+ */
+public final class Standbys {
+    /** Each standby that is named costs it a handshake, so a server that has just started is sent 2,000 a second. */
+    private static final long EVEN_OUT_NS = Timing.SECOND / 2000;
+
+    /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
+    private static final double UNEVEN = 1.125;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Node self;
+    private final Peers peers;
+    private final Map<String, Reservation> byServer = new LinkedHashMap<>();
+    private List<Reservation> candidates = List.of();
+    private long evenOutAtNs;
+
+    Standbys(Env env, Mesh mesh, Node self, Peers peers) {
+        this.env = env;
+        this.mesh = mesh;
+        this.self = self;
+        this.peers = peers;
+    }
+
+    /** Takes a place for a listener whose standby can never change. Null if this server is alone. */
+    public @Nullable Reservation reserve(long room) {
+        Reservation best = best(room, "");
+        if (best != null) {
+            best.listeners++;
+        }
+        return best;
+    }
+
+    /** For a listener who has just joined. */
+    public @Nullable Node assign(Claim claim, String avoid) {
+        return name(claim, best(claim.seat().room(), avoid));
+    }
+
+    /** For a listener who may have used its standby, or lost it. */
+    public @Nullable Node replace(Claim claim, String avoid) {
+        return (claim.standby != null && !claim.standby.lost) || peers.isBusy() ? null : assign(claim, avoid);
+    }
+
+    /** For a listener who says which standby it has, and which server has failed it. Either name may be empty. */
+    public @Nullable Node onPing(Claim claim, String has, String avoid, long nowNs) {
+        Reservation named = claim.standby;
+        Reservation held = named != null && named.server.name().equals(has) ? named : byServer.get(has);
+        if (held != null && !held.lost) {
+            name(claim, held);
+            return evenOut(claim, held, avoid, nowNs);
+        }
+        boolean wordWasLost = named != null && !named.lost && !named.server.name().equals(avoid);
+        return wordWasLost ? named.server : assign(claim, avoid);
+    }
+
+    /**
+     * Whether a listener should now move to its standby, because this server has more listeners than seats. That frees
+     * the reserve for the next loss. The chance is such that one ping from everybody in the cell fills the standby once.
+     */
+    public boolean shouldMove(Claim claim) {
+        Reservation standby = claim.standby;
+        return standby != null
+                && !standby.lost
+                && peers.isOverfull()
+ && !peers.isBusy()
+                && env.random().nextDouble() * standby.listeners * candidates.size()
+                        < peers.seatsToSpare(standby.server.name());
+    }
+
+    /** Looks at the other servers, and says whether one that stood by for somebody has just been lost. */
+    public boolean step() {
+        boolean anyLost = false;
+        for (Reservation each : byServer.values()) {
+            Node server = mesh.catalog().node(each.link.node());
+            boolean lost = each.isForgotten(mesh) || !each.link.isUp() || server == null || server.drainByMs() != 0;
+            anyLost |= lost && !each.lost && each.listeners > 0;
+            each.lost = lost;
+            each.server = server == null ? each.server : server;
+        }
+        byServer.values().removeIf(each -> each.isForgotten(mesh) || (each.lost && each.listeners == 0));
+        for (Link link : mesh.links(Role.VOICE)) {
+            Node server = mesh.catalog().node(link.node());
+            if (link.isDialed() && link.isUp() && server != null && server.drainByMs() == 0) {
+                byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server));
+            }
+        }
+        candidates = byServer.values().stream().filter(each -> !each.lost).toList();
+        // A server that has just started reaches its peers before they report to it, and may be about to crash again.
+        candidates = prefer(candidates, each -> peers.isLive(each.server.name()));
+        candidates = prefer(candidates, each -> !each.server.machine().equals(self.machine()));
+        return anyLost;
+    }
+
+    /** How many of this server's listeners another stands by for. */
+    int listenersOn(String server) {
+        Reservation reservation = byServer.get(server);
+        return reservation == null ? 0 : reservation.listeners;
+    }
+
+    private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
+        Reservation best = nowNs < evenOutAtNs || peers.isBusy() ? null : best(claim.seat().room(), avoid);
+        if (best == null || (candidates.contains(held) && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
+            return null;
+        }
+        // All servers turn to a new one at the same moment, so they share one server's pace.
+        evenOutAtNs = nowNs + EVEN_OUT_NS * candidates.size();
+        return name(claim, best);
+    }
+
+    /** The least used of the room's servers. A small room has few, and goes past one that has its full share. */
+    private @Nullable Reservation best(long room, String avoid) {
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        long seatsThere = 0;
+        for (Reservation each : candidates) {
+            seatsThere += each.server.seats();
+        }
+        double fullShare = (double) peers.seats() / seatsThere;
+        List<Reservation> wanted =
+                prefer(candidates, each -> !each.server.name().equals(avoid));
+        wanted = prefer(wanted, each -> each.shareWith(0) < fullShare);
+        int width = Placement.width(peers.listeners(room));
+        if (width < wanted.size()) {
+            wanted = Placement.ranked(room, wanted, Reservation::server).subList(0, width);
+        }
+        return Collections.min(wanted, Comparator.comparingDouble(each -> each.shareWith(1)));
+    }
+
+    private static @Nullable Node name(Claim claim, @Nullable Reservation standby) {
+        claim.setStandby(standby);
+        return standby == null ? null : standby.server;
+    }
+
+    /** Those that pass a test, or all if none does. */
+    private static List<Reservation> prefer(List<Reservation> all, Predicate<Reservation> test) {
+        List<Reservation> passed = new ArrayList<>(all);
+        passed.removeIf(test.negate());
+        return passed.isEmpty() ? all : passed;
+    }
+}
