@@ -20,7 +20,7 @@ final class FanOut {
     private static final int LATE_SLICES = 10;
 
     /** What larger bundles make up within a pass or two. */
-    private static final long SLIGHT_LAG_NS = 40 * Timing.MS;
+    private static final long SLIGHT_LAG_NS = 60 * Timing.MS;
 
     private static final long MOST_LAG_NS = 250 * Timing.MS;
 
