@@ -20,7 +20,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  */
 record Load(
         boolean serving,
-        boolean committing, boolean busy,
+        boolean committing,
+        boolean busy,
         int seatsTaken,
         int forJoins,
         int forTickets,
@@ -38,7 +39,8 @@ record Load(
     }
 
     static Load read(Reader in) {
-        return new Load(in.bool(), in.bool(), in.bool(), in.count(), in.count(), in.count(), in.count(), readCrowds(in));
+        return new Load(
+                in.bool(), in.bool(), in.bool(), in.count(), in.count(), in.count(), in.count(), readCrowds(in));
     }
 
     private static Long2IntMap readCrowds(Reader in) {

@@ -153,10 +153,10 @@ public final class Peers {
     }
 
     boolean isBusy() {
- return busy;
- }
+        return busy;
+    }
 
- int seatsToSpare(String name) {
+    int seatsToSpare(String name) {
         Report report = reports.get(name);
         Node node = mesh.catalog().node(name);
         return report == null || node == null || !isLive(name) || report.load().busy()

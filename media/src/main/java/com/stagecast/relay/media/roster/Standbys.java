@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.roster;
 
-import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -75,8 +74,10 @@ public final class Standbys {
             name(claim, held);
             return evenOut(claim, held, avoid, nowNs);
         }
-        boolean wordWasLost = named != null && !named.lost && !named.server.name().equals(avoid);
-        return wordWasLost ? named.server : assign(claim, avoid);
+        if (named != null && !named.lost && !named.server.name().equals(avoid)) {
+            return named.server; // the word was lost
+        }
+        return assign(claim, avoid);
     }
 
     /**
@@ -88,7 +89,7 @@ public final class Standbys {
         return standby != null
                 && !standby.lost
                 && peers.isOverfull()
- && !peers.isBusy()
+                && !peers.isBusy()
                 && env.random().nextDouble() * standby.listeners * candidates.size()
                         < peers.seatsToSpare(standby.server.name());
     }
@@ -124,7 +125,8 @@ public final class Standbys {
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
-        Reservation best = nowNs < evenOutAtNs || peers.isBusy() ? null : best(claim.seat().room(), avoid);
+        Reservation best =
+                nowNs < evenOutAtNs || peers.isBusy() ? null : best(claim.seat().room(), avoid);
         if (best == null || (candidates.contains(held) && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
             return null;
         }
@@ -153,9 +155,13 @@ public final class Standbys {
         return Collections.min(wanted, Comparator.comparingDouble(each -> each.shareWith(1)));
     }
 
+    /** A lost standby stays on record until there is another, so that its listener's word for it is not believed. */
     private static @Nullable Node name(Claim claim, @Nullable Reservation standby) {
+        if (standby == null) {
+            return null;
+        }
         claim.setStandby(standby);
-        return standby == null ? null : standby.server;
+        return standby.server;
     }
 
     /** Those that pass a test, or all if none does. */
