@@ -16,6 +16,8 @@ import {
 } from "./faults.js";
 import type { Path } from "./namespaces.js";
 
+/** Few enough to leave this process time to spare, since a hand-off may come within 60 ms of its limit. */
+const RESIDENTS = 48;
 /** Longer than a broker's lease, an election, and the 3 s after which a silent voice server's claims end. */
 const CUT_MS = 4000;
 /** Leaves the roster, which is read each second, time to be wrong after those 3 s. */
@@ -64,13 +66,16 @@ const cutFromServerInUse: Action = async (stage, targets) => {
   await cut("both", () => servers, list)(stage, targets);
 };
 
-const stopAfterGrantCall: Action = async ({ cluster, handOff }, targets) => {
-  void handOff();
-  await sleep(10);
-  cluster.signal(targets, "SIGSTOP");
-  await sleep(CUT_MS - 1000);
-  cluster.signal(targets, "SIGCONT");
-};
+/** It aims between the commit of the fence and the broker's word that it has it, which moves with the load. */
+const stopAfterGrantCall =
+  (delayMs: number): Action =>
+  async ({ cluster, handOff }, targets) => {
+    void handOff();
+    await sleep(delayMs);
+    cluster.signal(targets, "SIGSTOP");
+    await sleep(CUT_MS - 1000);
+    cluster.signal(targets, "SIGCONT");
+  };
 
 const capOverHandOff: Action = async (stage, [target = ""]) => {
   await stage.network.cap(target, 250, 1000);
@@ -85,7 +90,11 @@ const IN_ANY_ORDER: Plan[] = [
   { name: "a broker hears no node; grant", target: broker, action: cut("deaf", nodes, grant) },
   { name: "cut a broker from the registry; grant", target: broker, action: cut("both", registry, grant) },
   { name: "cut a broker from the cells; grant", target: broker, action: cut("both", cells, grant) },
-  { name: "stop a broker 10 ms after a grant call", target: broker, action: stopAfterGrantCall },
+  ...[5, 10, 20].map((ms) => ({
+    name: `stop a broker ${ms} ms after a grant call`,
+    target: broker,
+    action: stopAfterGrantCall(ms),
+  })),
   { name: "cap a broker at 250 kbit/s; grant", target: broker, action: capOverHandOff },
   { name: "a bridge cannot send; grant", target: bridge, action: cut("mute", nodes, grant) },
   { name: "a voice server cannot send", target: voice, action: cut("mute", everybody, wait) },
@@ -124,5 +133,6 @@ export const PARTITIONS: Script = {
   handoff: "barrier",
   networked: true,
   judgesHandOffs: true,
+  residents: RESIDENTS,
   plans: (random) => [...random.shuffled(IN_ANY_ORDER), LAST_PLAN],
 };
