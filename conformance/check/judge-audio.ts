@@ -99,7 +99,8 @@ function judgeFence(
         fencedMs.get(term) ?? Math.min(...[...firstPlayedMs].filter(([other]) => other > term).map(([, atMs]) => atMs));
       fencedMs.set(term, sinceMs);
       if (arrival.atMs <= sinceMs) continue;
-      if (ageMs(arrival) >= MAX_AGE_MS) report.count("fenced frames that arrived too old to play");
+      if (ageMs(arrival) >= Math.min(MAX_AGE_MS, (arrival.lifeUs ?? Number.MAX_VALUE) / 1000))
+        report.count("fenced frames that arrived too old to play");
       else
         report.violate(
           promise,

@@ -24,6 +24,8 @@ export interface Arrival {
   checksum: number;
   lane: number;
   brokerEpoch: number;
+  /** The age up to which it may be played, if it names one. */
+  lifeUs?: number | undefined;
   verdict: Verdict;
 }
 

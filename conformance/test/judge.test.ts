@@ -99,6 +99,16 @@ type Plant = (parts: ReturnType<typeof clean>) => unknown;
 const PLANTS: [string, Promised[], Plant][] = [
   ["nothing", [], () => {}],
   ["a fenced frame that is too old to play", [], ({ repeat }) => repeat(99, { atMs: 2500, verdict: "old" })],
+  [
+    "a fenced frame that is past its own short life",
+    [],
+    ({ repeat }) => repeat(99, { atMs: 2110, verdict: "old", lifeUs: 130_000 }),
+  ],
+  [
+    "a fenced frame that only the gate took to be past it",
+    ["speaker fence"],
+    ({ repeat }) => repeat(99, { atMs: 2110, verdict: "old", lifeUs: 131_000 }),
+  ],
   ["a duplicate", ["order"], ({ repeat }) => repeat(10, { atMs: 210 })],
   [
     "two frames swapped",
