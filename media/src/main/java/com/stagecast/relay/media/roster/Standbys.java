@@ -38,6 +38,7 @@ public final class Standbys {
     private final Peers peers;
     private final Map<String, Reservation> byServer = new LinkedHashMap<>();
     private List<Reservation> candidates = List.of();
+    private Predicate<String> isSuspect = _ -> false;
     private long evenOutAtNs;
 
     Standbys(Env env, Mesh mesh, Node self, Peers peers) {
@@ -45,6 +46,11 @@ public final class Standbys {
         this.mesh = mesh;
         this.self = self;
         this.peers = peers;
+    }
+
+    /** Has the servers that pass this test count as lost, sooner than their links would show it. */
+    public void setSuspects(Predicate<String> test) {
+        isSuspect = test;
     }
 
     /** Takes a place for a listener whose standby can never change. Null if this server is alone. */
@@ -99,7 +105,7 @@ public final class Standbys {
         boolean anyLost = false;
         for (Reservation each : byServer.values()) {
             Node server = mesh.catalog().node(each.link.node());
-            boolean lost = each.isForgotten(mesh) || !each.link.isUp() || server == null || server.drainByMs() != 0;
+            boolean lost = each.isForgotten(mesh) || !isFit(each.link, server);
             anyLost |= lost && !each.lost && each.listeners > 0;
             each.lost = lost;
             each.server = server == null ? each.server : server;
@@ -107,7 +113,7 @@ public final class Standbys {
         byServer.values().removeIf(each -> each.isForgotten(mesh) || (each.lost && each.listeners == 0));
         for (Link link : mesh.links(Role.VOICE)) {
             Node server = mesh.catalog().node(link.node());
-            if (link.isDialed() && link.isUp() && server != null && server.drainByMs() == 0) {
+            if (link.isDialed() && server != null && isFit(link, server)) {
                 byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server));
             }
         }
@@ -122,6 +128,10 @@ public final class Standbys {
     int listenersOn(String server) {
         Reservation reservation = byServer.get(server);
         return reservation == null ? 0 : reservation.listeners;
+    }
+
+    private boolean isFit(Link link, @Nullable Node server) {
+        return server != null && server.drainByMs() == 0 && link.isUp() && !isSuspect.test(link.node());
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
