@@ -1,12 +1,21 @@
 /** The layouts of docs/protocol-listen.md. */
 import { createDecipheriv, createHash } from "node:crypto";
-import { readCertificate, verify } from "./crypto.js";
+import { readCertificate, type Share, verify } from "./crypto.js";
 import { readFrame } from "./frame.js";
 import { sipHash } from "./siphash.js";
 import { Malformed, Reader, Writer } from "./wire.js";
 
-export const Request = { PING: 1, COVER: 3, REST: 4, PROOF: 5, LEAVE: 6 } as const;
-export const Reply = { WELCOME: 1, PONG: 2, STANDBY: 3, MOVE: 4, CHALLENGE: 5, END: 6, PENDING: 7 } as const;
+export const Request = { PING: 1, COVER: 3, REST: 4, PROOF: 5, LEAVE: 6, RENEW: 7, SHOW: 8 } as const;
+export const Reply = {
+  WELCOME: 1,
+  PONG: 2,
+  STANDBY: 3,
+  MOVE: 4,
+  CHALLENGE: 5,
+  END: 6,
+  PENDING: 7,
+  RENEWED: 8,
+} as const;
 const FEED_ALIVE = 1;
 
 const readMark = (reader: Reader) => ({ grant: reader.varint(), sequence: reader.varint() });
@@ -36,16 +45,20 @@ export function writePing(
 export const writeCover = (after: { grant: number; sequence: number }): Buffer =>
   new Writer().u8(Request.COVER).varint(after.grant).varint(after.sequence).done();
 
+export const writeShow = (ticket: Share): Buffer => new Writer().u8(Request.SHOW).bytes(ticket.share).done();
+
+export const readCredentials = (reader: Reader) => ({
+  receipt: reader.bytes(),
+  ticket: { share: reader.bytes(), secret: reader.raw(32) },
+});
+export type Credentials = ReturnType<typeof readCredentials>;
+
 export function readWelcome(reader: Reader) {
   return {
     helloUs: reader.varint(),
     roomKey: reader.raw(32),
     tagKey: reader.raw(16),
-    joined: reader.optional(() => ({
-      generation: reader.varint(),
-      receipt: reader.bytes(),
-      ticket: { share: reader.bytes(), secret: reader.raw(32) },
-    })),
+    joined: reader.optional(() => ({ generation: reader.varint(), ...readCredentials(reader) })),
     standby: readOptionalStandby(reader),
   };
 }
@@ -62,11 +75,19 @@ export function readPong(reader: Reader) {
 
 export function readReceipt(bytes: Buffer, participant: string, clusterKey: Buffer) {
   const reader = new Reader(bytes);
-  const receipt = { roomId: reader.varint(), generation: reader.varint(), server: readCertificate(reader, clusterKey) };
+  const receipt = {
+    roomId: reader.varint(),
+    generation: reader.varint(),
+    tokenDigest: reader.raw(8),
+    renewedS: reader.varint(),
+    server: readCertificate(reader, clusterKey),
+  };
   const signed = new Writer()
     .varint(receipt.roomId)
     .text(participant.normalize("NFC"))
     .varint(receipt.generation)
+    .raw(receipt.tokenDigest)
+    .varint(receipt.renewedS)
     .done();
   verify(receipt.server.key, "receipt", signed, reader.raw(64));
   return receipt;

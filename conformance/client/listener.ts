@@ -5,6 +5,7 @@ import { Locator, Purpose, type Relay } from "./door.js";
 import type { Frame } from "./frame.js";
 import { Gate, type Verdict } from "./gate.js";
 import {
+  type Credentials,
   type Receipt,
   Request,
   readReceipt,
@@ -13,9 +14,11 @@ import {
   type Welcome,
   writeCover,
   writeJoin,
+  writeShow,
 } from "./listen-wire.js";
 import { Network } from "./network.js";
 import { Seat, type SeatEvents } from "./seat.js";
+import { Caller } from "./session.js";
 import { type Address, EMPTY, Malformed, type Reason } from "./wire.js";
 
 const TICK_MS = 25;
@@ -24,6 +27,8 @@ const TAKE_OVER_MS = 500;
 const SEARCH_AFTER_MS = 1500;
 const DIAL_MS = 1000;
 const STANDBY_SILENCE_MS = 2800;
+const RENEW_MS = 60_000;
+const RENEW_AGAIN_MS = 2500;
 const FINAL: Reason[] = ["BAD_TOKEN", "TOKEN_EXPIRED", "WRONG_ROLE", "ROOM_ENDED", "REPLACED", "REMOVED"];
 
 export interface ListenerOptions {
@@ -60,6 +65,7 @@ export class Listener {
   private coveredMs = 0;
   private searchAtMs = 0;
   private spareAtMs = 0;
+  private renewAtMs = 0;
   private closed = false;
   private readonly gate = new Gate();
   private readonly network = new Network();
@@ -68,6 +74,7 @@ export class Listener {
   private readonly events: SeatEvents = {
     onWelcome: (seat, welcome) => this.welcomed(seat, welcome),
     onStandby: (seat, standby) => this.offered(seat, standby),
+    onRenewed: (seat, credentials) => this.renewed(seat, credentials),
     onMove: (seat, leaveCell) => this.moved(seat, leaveCell),
     onEnd: (seat, reason) => this.refused(seat, reason),
     onFrame: (frame, ageMs, atMs) => this.options.onFrame(frame, this.gate.judge(frame, ageMs), atMs),
@@ -109,6 +116,10 @@ export class Listener {
     this.failOver();
     if (this.main?.pingIsDue) this.pingServer();
     if (this.spare?.pingIsDue) this.spare.ping(false, "", "");
+    if (this.main && nowMs() > this.renewAtMs) {
+      this.renewAtMs = nowMs() + RENEW_AGAIN_MS;
+      this.main.session.send(Buffer.of(Request.RENEW));
+    }
     const starvedMs = nowMs() - Math.max(this.seatedMs, this.main?.fedMs ?? 0, this.spare?.fedMs ?? 0);
     const needsSeat = !this.main || this.mustMove || starvedMs > SEARCH_AFTER_MS;
     if (needsSeat && !this.candidate && nowMs() > this.searchAtMs) void this.search();
@@ -166,8 +177,7 @@ export class Listener {
   private welcomed(seat: Seat, { joined, standby }: Welcome): void {
     if (joined) {
       const receipt = this.verified(joined.receipt);
-      this.receipt = joined.receipt;
-      this.ticket = joined.ticket;
+      this.keep(joined);
       this.cell = receipt.server.cell;
       this.joinIsOpen = false;
       this.options.onJoin(receipt);
@@ -177,6 +187,19 @@ export class Listener {
     if (this.spare) this.drop(this.spare);
     this.sit(seat);
     if (standby) this.offered(seat, standby);
+  }
+
+  private renewed(seat: Seat, credentials: Credentials): void {
+    if (seat !== this.main) return;
+    this.verified(credentials.receipt);
+    this.keep(credentials);
+    if (this.spare?.name) this.spare.session.send(writeShow(credentials.ticket));
+  }
+
+  private keep({ receipt, ticket }: Credentials): void {
+    this.receipt = receipt;
+    this.ticket = ticket;
+    this.renewAtMs = nowMs() + RENEW_MS * (1 + Math.random());
   }
 
   private verified(receipt: Buffer): Receipt {
@@ -206,7 +229,8 @@ export class Listener {
     // A ticket under a retired key is refused each time, and each refusal brings a new offer.
     if (seat === this.spare && reason === "BAD_TOKEN") this.spareAtMs = nowMs() + DIAL_MS;
     const byOurselves = reason === "REPLACED" && this.joinIsOpen;
-    if (FINAL.includes(reason) && !byOurselves && seat !== this.spare) {
+    const ticketLapsed = reason === "TOKEN_EXPIRED" && seat.session.caller === Caller.TICKET;
+    if (FINAL.includes(reason) && !byOurselves && !ticketLapsed && seat !== this.spare) {
       this.ended = reason;
       this.close();
     } else {

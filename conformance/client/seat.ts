@@ -1,9 +1,11 @@
 import { ClockBound, nowMs, nowUs } from "./clock.js";
 import type { Frame } from "./frame.js";
 import {
+  type Credentials,
   openAudio,
   Reply,
   Request,
+  readCredentials,
   readPong,
   readStandby,
   readWelcome,
@@ -23,6 +25,7 @@ const SLACK_MS = 50;
 export interface SeatEvents {
   onWelcome(seat: Seat, welcome: Welcome): void;
   onStandby(seat: Seat, standby: Standby): void;
+  onRenewed(seat: Seat, credentials: Credentials): void;
   onMove(seat: Seat, leaveCell: boolean): void;
   onEnd(seat: Seat, reason: Reason): void;
   onFrame(frame: Frame, ageMs: number, atMs: number): void;
@@ -103,6 +106,9 @@ export class Seat {
         break;
       case Reply.CHALLENGE:
         this.session.send(new Writer().u8(Request.PROOF).u64(message.u64()).done());
+        break;
+      case Reply.RENEWED:
+        this.events.onRenewed(this, readCredentials(message));
         break;
       case Reply.END:
         this.events.onEnd(this, message.reason());

@@ -91,7 +91,7 @@ export class Session {
   private keys: { dialer: Buffer; acceptor: Buffer } | undefined;
   private sent = 0n;
   private readonly window = new ReplayWindow();
-  private readonly caller: number;
+  readonly caller: number;
   private unanswered: Buffer;
   private timer: NodeJS.Timeout | undefined;
 

@@ -65,7 +65,8 @@ test("a listener's messages mean what was recorded", () => {
   const { body, sent, received } = handshakes.listener;
   same(writeJoin(listener.token, EMPTY), body);
   same(readWelcome(message(received[0].message)), listener.welcome);
-  same(readReceipt(bytes(listener.welcome.joined.receipt), listener.participant, clusterKey), listener.receipt);
+  const receipt = bytes(listener.welcome.joined.receipt);
+  same(readReceipt(receipt, listener.participant, bytes(listener.receiptClusterKey)), listener.receipt);
   same(writePing(listener.pong.askedUs, true, "", ""), sent[0].message);
   same(readPong(message(received[1].message)), listener.pong);
   for (const audio of listener.audio) same(openAudio(datagram(audio.datagram), audioKeys), audio.meaning);

@@ -37,7 +37,7 @@ public final class Listener implements AutoCloseable {
         return loop.ask(ListenerMachine::stats);
     }
 
-    /** Keep it, and pass it to {@link ListenerOptions#resuming}, to get back in after the token has expired. */
+    /** For {@link ListenerOptions#resuming}. It is renewed every minute or two, and each stands in for the token for five. */
     public byte[] receipt() {
         return loop.ask(ListenerMachine::receipt);
     }

@@ -21,5 +21,9 @@ public enum Topic {
     /** Between the voice server of a WebRTC player and its standby. */
     WEBRTC,
     /** Proofs of identity on an open link, while the cluster key is replaced. */
-    KEYS
+    KEYS,
+    /** A voice server's wall clock, to the others of its cell. */
+    CELL_CLOCK,
+    /** Seats that newer joins have replaced, from their voice server to the others of its cell. */
+    REPLACEMENTS
 }

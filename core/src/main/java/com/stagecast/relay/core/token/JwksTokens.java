@@ -29,6 +29,10 @@ public final class JwksTokens implements Tokens {
 
     private record Trusted(IssuerKey key, Purpose purpose) {}
 
+    private interface Opener {
+        JWTClaimsSet claimsOf(SignedJWT jwt) throws BadTokenException, ParseException;
+    }
+
     /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
     public JwksTokens(String jwks) {
         keys = parse(jwks);
@@ -36,6 +40,15 @@ public final class JwksTokens implements Tokens {
 
     @Override
     public Claims verify(String token, long wallMs) throws BadTokenException {
+        return read(token, wallMs, this::trustedClaims);
+    }
+
+    /** What a token says, whoever signed it. Only for one that something else proves to have been verified. */
+    static Claims readUnverified(String token, long wallMs) throws BadTokenException {
+        return read(token, wallMs, SignedJWT::getJWTClaimsSet);
+    }
+
+    private static Claims read(String token, long wallMs, Opener opener) throws BadTokenException {
         if (token.length() > MAX_TOKEN_LENGTH) {
             throw new BadTokenException("the token is over " + MAX_TOKEN_LENGTH + " characters");
         }
@@ -46,7 +59,7 @@ public final class JwksTokens implements Tokens {
             throw new BadTokenException("the token is not a signed JWT");
         }
         try {
-            return claims(trustedClaims(jwt), wallMs);
+            return claims(opener.claimsOf(jwt), wallMs);
         } catch (ParseException e) {
             throw new BadTokenException("a claim of the token has the wrong type");
         } catch (IllegalArgumentException e) {

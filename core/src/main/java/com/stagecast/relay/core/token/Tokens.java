@@ -11,6 +11,6 @@ public interface Tokens {
         }
     }
 
-    /** Checks everything but expiry, which a resumed session is excused from. */
+    /** Checks everything but expiry, which is for the caller to judge. */
     Claims verify(String token, long wallMs) throws BadTokenException;
 }

@@ -30,6 +30,9 @@ public final class Claim {
 
     /** Hears what becomes of a claim. It is never called from within its own call, or after the release. */
     public interface Holder {
+        /** What its receipt is to say of its token and of the time. */
+        Receipt.Stamp stamp();
+
         /** A join is in the directory's log, and may be acknowledged. */
         void onCommitted(Receipt receipt);
 

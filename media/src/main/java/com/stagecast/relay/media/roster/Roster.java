@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,9 +250,8 @@ public final class Roster {
         List<Claim> batch = toSign;
         toSign = new ArrayList<>();
         signing += batch.size();
-        List<Seat.At> seats =
-                batch.stream().map(claim -> claim.seat().at(claim.generation)).toList();
-        env.offload(() -> seats.stream().map(this::receipt).toList(), receipts -> {
+        List<Supplier<Receipt>> signers = batch.stream().map(this::signer).toList();
+        env.offload(() -> signers.stream().map(Supplier::get).toList(), receipts -> {
             signing -= batch.size();
             env.counters().get("commits_total").add(batch.size());
             for (int i = 0; i < batch.size(); i++) {
@@ -264,7 +264,10 @@ public final class Roster {
         });
     }
 
-    private Receipt receipt(Seat.At held) {
-        return Receipt.sign(keys.identity(), held.seat().room(), held.seat().participant(), held.generation());
+    private Supplier<Receipt> signer(Claim claim) {
+        Seat seat = claim.seat();
+        long generation = claim.generation;
+        Receipt.Stamp stamp = claim.holder.stamp();
+        return () -> Receipt.sign(keys.identity(), seat.room(), seat.participant(), generation, stamp);
     }
 }

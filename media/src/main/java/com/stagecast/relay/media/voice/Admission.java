@@ -2,20 +2,16 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
-import com.stagecast.relay.protocol.wire.MalformedException;
-import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +32,6 @@ final class Admission {
     private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
 
     private final Env env;
-    private final NodeContext context;
     private final Catalog catalog;
     private final Roster roster;
     private final Rules rules;
@@ -56,14 +51,10 @@ final class Admission {
         void refuse(Reason reason);
     }
 
-    private record Checked(
-            Claims claims, boolean expired, @Nullable Receipt receipt) {}
-
     private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
 
     Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, FanOut fanOut) {
         this.env = context.env();
-        this.context = context;
         this.catalog = catalog;
         this.roster = roster;
         this.rules = rules;
@@ -101,13 +92,15 @@ final class Admission {
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
     void join(JoinRequest request, long begunNs, Applicant applicant) {
-        long wallMs = env.wallMs();
         checking++;
         roster.peers().intake().onTaken();
-        env.offload(() -> Optional.ofNullable(check(request, wallMs)), checked -> {
+        seats.renewals.receipts.check(request.token(), request.receipt(), checked -> {
             checking--;
             if (applicant.isWaiting()) {
-                Reason objection = checked.isEmpty() ? Reason.BAD_TOKEN : reserve(checked.get(), begunNs, applicant);
+                Reason objection = switch (checked.bearer().judge(catalog, Claims.Access.LISTENER)) {
+                    case Bearer.Refused(Reason reason) -> reason;
+                    case Bearer.Admitted admitted -> reserve(admitted, checked, begunNs, applicant);
+                };
                 if (objection != null) {
                     refuse(applicant, objection);
                 }
@@ -117,16 +110,19 @@ final class Admission {
 
     /** Opens a standby for a pass that a server of this cell issued. Null if it was refused. */
     @Nullable
-    Seat standBy(Pass pass, Applicant applicant) {
+    Seat standBy(Renewals.Shown shown, Applicant applicant) {
         if (!applicant.isWaiting()) {
             return null;
         }
+        Pass pass = shown.pass();
         Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objection(pass);
+        objection = objection != null ? objection : seats.renewals.objection(shown);
         if (objection != null) {
             refuse(applicant, objection);
             return null;
         }
         Seat seat = applicant.seatFor(pass);
+        seat.renewedNs = shown.renewedNs();
         return seats.standBy(seat) ? seat : null;
     }
 
@@ -151,36 +147,12 @@ final class Admission {
         return seats.isFull() || fanOut.isBehind(nowNs) || fanOut.congestion.isSaturated(nowNs);
     }
 
-    private @Nullable Checked check(JoinRequest request, long wallMs) {
-        try {
-            Claims claims = context.tokens().verify(request.token(), wallMs);
-            Receipt receipt = request.receipt().length == 0 ? null : Receipt.read(new Reader(request.receipt()));
-            // A receipt stands in for a token that has expired. Otherwise the roster checks it, if it needs it.
-            boolean forged = receipt != null
-                    && claims.isExpired(wallMs)
-                    && !receipt.isFor(context.identity().trust(), claims.participant());
-            return new Checked(claims, claims.isExpired(wallMs), forged ? null : receipt);
-        } catch (Tokens.BadTokenException | MalformedException e) {
-            return null;
-        }
-    }
-
-    private @Nullable Reason reserve(Checked checked, long begunNs, Applicant applicant) {
-        Claims claims = checked.claims();
-        Room room = catalog.room(claims.room());
+    private @Nullable Reason reserve(
+            Bearer.Admitted admitted, Receipts.Checked checked, long begunNs, Applicant applicant) {
+        Claims claims = admitted.claims();
         Receipt shown = checked.receipt();
-        if (claims.access() == Claims.Access.ADMIN) {
-            return Reason.WRONG_ROLE;
-        } else if (catalog.version() == 0) {
-            return Reason.UNAVAILABLE;
-        } else if (room == null) {
-            return shown != null && shown.room() <= catalog.version() ? Reason.ROOM_ENDED : Reason.NO_SUCH_ROOM;
-        }
-        Receipt receipt = shown != null && shown.room() == room.id() ? shown : null;
-        if (receipt == null && checked.expired()) {
-            return Reason.TOKEN_EXPIRED;
-        }
-        Pass pass = new Pass(room.id(), claims.participant(), 0, claims.issuedAtMs());
+        Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
+        Pass pass = new Pass(admitted.room(), claims.participant(), 0, claims.issuedAtMs(), checked.token());
         Reason objection = rules.objection(pass);
         if (objection != null || seats.isFull()) {
             return objection != null ? objection : Reason.OVERLOADED;

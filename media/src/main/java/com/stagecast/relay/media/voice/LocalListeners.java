@@ -54,7 +54,7 @@ public final class LocalListeners {
         return application;
     }
 
-    /** Takes a listener over from another server of the cell, with no control node. */
+    /** Takes a listener over from another server of the cell, with no control node. That one must have been seating it until just now. */
     public Handle resume(byte[] pass, Events events) {
         Application application = new Application(events);
         env.post(() -> application.resume(pass));
@@ -104,7 +104,7 @@ public final class LocalListeners {
                 admission.refuse(this, Reason.BAD_TOKEN);
                 return;
             }
-            if (admission.standBy(pass, this) instanceof LocalSeat standby) {
+            if (admission.standBy(new Renewals.Shown(pass, env.nowNs()), this) instanceof LocalSeat standby) {
                 seats.takeOver(standby);
                 if (standby.state() == Seat.State.SEATED) {
                     standby.announce();

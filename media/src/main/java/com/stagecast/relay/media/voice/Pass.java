@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.directory.CanaryState;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -9,8 +10,13 @@ import com.stagecast.relay.protocol.wire.Writer;
  *
  * @param generation of the assignment that the directory committed, or 0 until it has
  * @param issuedAtMs of the token that was shown, which the time of a removal is compared with
+ * @param token the digest of that token, which receipts name
  */
-record Pass(long room, String participant, long generation, long issuedAtMs) {
+record Pass(long room, String participant, long generation, long issuedAtMs, long token) {
+    Seat.At assignment() {
+        return new Seat(room, participant).at(generation);
+    }
+
     boolean isCanary() {
         return participant.equals(CanaryState.PARTICIPANT);
     }
@@ -21,11 +27,12 @@ record Pass(long room, String participant, long generation, long issuedAtMs) {
                 .text(participant)
                 .varint(generation)
                 .u64(issuedAtMs)
+                .u64(token)
                 .toBytes();
     }
 
     static Pass read(byte[] bytes) {
         Reader in = new Reader(bytes);
-        return new Pass(in.varint(), in.text(), in.varint(), in.u64());
+        return new Pass(in.varint(), in.text(), in.varint(), in.u64(), in.u64());
     }
 }

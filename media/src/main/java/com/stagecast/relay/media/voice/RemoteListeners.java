@@ -5,7 +5,6 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.roster.Standbys;
-import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
@@ -14,7 +13,6 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
-import com.stagecast.relay.protocol.secure.Ticket;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -55,7 +53,6 @@ final class RemoteListeners implements Guests {
     final Standbys standbys;
     final AddressChecks addressChecks;
 
-    private final NodeContext context;
     private final Admission admission;
     private final Door door;
     private final Long2ObjectMap<RemoteSeat> bySession = new Long2ObjectOpenHashMap<>();
@@ -81,7 +78,6 @@ final class RemoteListeners implements Guests {
     RemoteListeners(
             NodeContext context, Admission admission, Seats seats, FanOut fanOut, Standbys standbys, Door door) {
         this.env = context.env();
-        this.context = context;
         this.admission = admission;
         this.seats = seats;
         this.fanOut = fanOut;
@@ -113,7 +109,7 @@ final class RemoteListeners implements Guests {
             if (env.nowNs() - hello.offeredNs() > SLOW_HELLO_NS) {
                 send(hello.session(), new Reply.Pending());
             }
-        } else if (admission.standBy(Pass.read(hello.ticket()), application) instanceof RemoteSeat seat) {
+        } else if (admission.standBy(seats.renewals.read(hello.ticket()), application) instanceof RemoteSeat seat) {
             seat.onStandingBy();
         }
     }
@@ -167,12 +163,6 @@ final class RemoteListeners implements Guests {
         while (!farewells.isEmpty() && farewells.get(farewells.firstLongKey()).untilNs <= nowNs) {
             farewells.removeFirst();
         }
-    }
-
-    Reply.Joined acknowledge(Pass pass, Receipt receipt) {
-        receipt.write(out.clear());
-        return new Reply.Joined(
-                pass.generation(), out.toBytes(), Ticket.issue(context.cellKey(), env.random(), pass.toBytes()));
     }
 
     void send(Session session, Reply reply) {

@@ -69,7 +69,7 @@ final class RemoteSeat extends Seat {
     @Override
     void onJoined(Receipt receipt) {
         long nowNs = server.env.nowNs();
-        welcome(server.acknowledge(pass(), receipt), advice(server.standbys.assign(claim(), "")), nowNs);
+        welcome(seats().renewals.acknowledge(pass(), receipt), advice(server.standbys.assign(claim(), "")), nowNs);
         catchUp(Mark.NONE, Mark.LAST, nowNs);
     }
 
@@ -112,6 +112,8 @@ final class RemoteSeat extends Seat {
                     coverEndNs = 0;
                     place(nowNs);
                 }
+                case Request.Renew _ -> seats().renewals.renew(this, renewed -> server.send(session, renewed));
+                case Request.Show show -> seats().renewals.onShown(this, show.ticket());
                 case Request.Proof _, Request.Leave _ -> {}
             }
         }

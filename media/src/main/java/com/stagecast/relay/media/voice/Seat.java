@@ -19,7 +19,11 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     @Nullable
     Claim claim;
 
+    /** When its newest ticket was issued. A standby lasts as long as that does. */
+    long renewedNs;
+
     private final long issuedAtMs;
+    private final long token;
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
 
     enum State {
@@ -35,6 +39,7 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
         participant = pass.participant();
         generation = pass.generation();
         issuedAtMs = pass.issuedAtMs();
+        token = pass.token();
     }
 
     final State state() {
@@ -46,7 +51,7 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     }
 
     final Pass pass() {
-        return new Pass(audience.room, participant, generation, issuedAtMs);
+        return new Pass(audience.room, participant, generation, issuedAtMs, token);
     }
 
     abstract Seats seats();
@@ -62,6 +67,11 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
 
     /** Called about twice a second. */
     abstract void tend(long nowNs);
+
+    @Override
+    public final Receipt.Stamp stamp() {
+        return seats().renewals.receipts.stamp(token);
+    }
 
     @Override
     public final void onCommitted(Receipt receipt) {

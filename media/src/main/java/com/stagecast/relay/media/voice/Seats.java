@@ -26,6 +26,7 @@ final class Seats {
     private static final int MOVES_PER_SECOND = 1000;
 
     final Audiences audiences;
+    final Renewals renewals;
 
     private final Env env;
     private final Roster roster;
@@ -37,7 +38,8 @@ final class Seats {
     private int stepsLeft;
     private int roundsToCheckRemovals;
 
-    Seats(Env env, Audiences audiences, Roster roster, Rules rules) {
+    Seats(Env env, Audiences audiences, Roster roster, Rules rules, Renewals renewals) {
+        this.renewals = renewals;
         this.env = env;
         this.audiences = audiences;
         this.roster = roster;
@@ -103,6 +105,9 @@ final class Seats {
         if (reason != null) {
             count(seat.state() == Seat.State.JOINING ? "refused_total:" : "ended_total:", reason);
         }
+        if (reason == Reason.REPLACED && seat.state() == Seat.State.SEATED) {
+            renewals.replacements.add(seat.pass());
+        }
         setState(seat, Seat.State.CLOSED);
         if (seat.claim != null) {
             roster.release(seat.claim);
@@ -166,6 +171,8 @@ final class Seats {
             close(seat, Reason.ROOM_ENDED);
         } else if (roundsToCheckRemovals >= 0 && rules.isRemoved(seat.pass())) {
             close(seat, Reason.REMOVED);
+        } else if (seat.state() == Seat.State.STANDING_BY && Renewals.hasLapsed(seat.renewedNs, nowNs)) {
+            close(seat, Reason.TOKEN_EXPIRED);
         } else if (drainIsOver) {
             close(seat, Reason.DRAINING);
         } else {

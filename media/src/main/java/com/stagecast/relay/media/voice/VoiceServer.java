@@ -42,7 +42,7 @@ public final class VoiceServer implements Machine {
         fanOut = new FanOut(env, bundling);
         audiences = new Audiences(env, mesh, fanOut, bundling);
         Rules rules = new Rules(mesh.catalog(), context.self());
-        seats = new Seats(env, audiences, roster, rules);
+        seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences));
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, fanOut);
         door = new Door(context, mesh, roster.peers());
         remote = new RemoteListeners(context, admission, seats, fanOut, roster.standbys(), door);
@@ -67,6 +67,10 @@ public final class VoiceServer implements Machine {
         return door;
     }
 
+    public Receipts receipts() {
+        return seats.renewals.receipts;
+    }
+
     public LocalListeners local() {
         return local;
     }
@@ -84,6 +88,7 @@ public final class VoiceServer implements Machine {
             bundling.adapt(nowNs);
             admission.step(nowNs);
             seats.step(nowNs);
+            seats.renewals.step(nowNs);
             remote.step(nowNs);
             roster.setFeedAlive(audiences.isAnyFeedAlive());
             roster.peers().setRoom(fanOut.congestion.isQueued(nowNs) ? 1 : Integer.MAX_VALUE, bundling.isTight());

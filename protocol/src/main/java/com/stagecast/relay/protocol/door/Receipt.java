@@ -1,5 +1,7 @@
 package com.stagecast.relay.protocol.door;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -7,21 +9,52 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import org.bouncycastle.crypto.digests.SHA256Digest;
 
 /**
- * A voice server's word that its cell's directory has committed a listener's assignment. The listener shows it when it
- * joins again, and then gets a higher generation in any cell. The participant is signed but not carried, since the
- * token beside it names them.
+ * A voice server's word that it had admitted a participant with a token, and still had them when it signed. For a
+ * while it stands in for that token in any cell, and it always raises the generation of the next join. The participant
+ * is signed but not carried, since the token beside it names them.
  */
-public record Receipt(long room, long generation, Certificate signer, byte[] signature) {
+public record Receipt(long room, long generation, Stamp stamp, Certificate signer, byte[] signature) {
     /** Generations stay below this, so that they survive a JSON reader that has only doubles. */
     public static final long GENERATION_LIMIT = 1L << 53;
 
     private static final String PURPOSE = "receipt";
 
-    public static Receipt sign(Identity node, long room, String participant, long generation) {
-        byte[] signature = node.key().sign(PURPOSE, body(room, participant, generation));
-        return new Receipt(room, generation, node.certificate(), signature);
+    /**
+     * What a receipt stands in for, and since when.
+     *
+     * @param token its {@link Receipt#digest}
+     * @param renewedS Unix time
+     */
+    public record Stamp(long token, long renewedS) {
+        public static Stamp at(long wallMs, long token) {
+            return new Stamp(token, Math.max(0, wallMs) / 1000);
+        }
+
+        public boolean hasLapsed(long wallMs) {
+            return Renewal.hasLapsed(renewedS * 1000, wallMs);
+        }
+
+        Writer write(Writer out) {
+            return out.u64(token).varint(renewedS);
+        }
+    }
+
+    /** Tells a token from any other that its holder could make while a receipt lasts. */
+    public static long digest(String token) {
+        SHA256Digest sha = new SHA256Digest();
+        byte[] bytes = token.getBytes(UTF_8);
+        byte[] hash = new byte[sha.getDigestSize()];
+        sha.update(bytes, 0, bytes.length);
+        sha.doFinal(hash, 0);
+        return new Reader(hash).u64();
+    }
+
+    public static Receipt sign(Identity node, long room, String participant, long generation, Stamp stamp) {
+        byte[] signature = node.key().sign(PURPOSE, body(room, participant, generation, stamp));
+        return new Receipt(room, generation, stamp, node.certificate(), signature);
     }
 
     public String cell() {
@@ -32,19 +65,27 @@ public record Receipt(long room, long generation, Certificate signer, byte[] sig
     public boolean isFor(Trust trust, String participant) {
         return signer.roles().contains(Role.VOICE)
                 && trust.accepts(signer)
-                && SigningKey.verify(signer.publicKey(), PURPOSE, body(room, participant, generation), signature);
+                && SigningKey.verify(
+                        signer.publicKey(), PURPOSE, body(room, participant, generation, stamp), signature);
     }
 
-    public void write(Writer out) {
-        signer.write(out.varint(room).varint(generation));
-        out.raw(signature);
+    public byte[] toBytes() {
+        Writer out = stamp.write(new Writer().varint(room).varint(generation));
+        signer.write(out);
+        return out.raw(signature).toBytes();
     }
 
     public static Receipt read(Reader in) {
-        return new Receipt(in.varint(), in.varint(), Certificate.read(in), in.raw(SigningKey.SIGNATURE_BYTES));
+        return new Receipt(
+                in.varint(),
+                in.varint(),
+                new Stamp(in.u64(), in.varint()),
+                Certificate.read(in),
+                in.raw(SigningKey.SIGNATURE_BYTES));
     }
 
-    private static byte[] body(long room, String participant, long generation) {
-        return new Writer().varint(room).text(participant).varint(generation).toBytes();
+    private static byte[] body(long room, String participant, long generation, Stamp stamp) {
+        return stamp.write(new Writer().varint(room).text(participant).varint(generation))
+                .toBytes();
     }
 }

@@ -9,10 +9,10 @@ import com.stagecast.relay.protocol.wire.Writer;
 /**
  * The body of a listener's hello with a token.
  *
- * @param receipt of its last join, or empty if this is its first
+ * @param receipt the last that it was given, or empty if this is its first
  */
 public record JoinRequest(String token, byte[] receipt) {
-    private static final int MAX_RECEIPT_BYTES = 260;
+    private static final int MAX_RECEIPT_BYTES = 273;
 
     /** Leaves room in a hello for the longest receipt, so that a token that can join can also resume. */
     public static final int MAX_TOKEN_BYTES = Acceptor.MAX_BODY_BYTES - MAX_RECEIPT_BYTES - 4;

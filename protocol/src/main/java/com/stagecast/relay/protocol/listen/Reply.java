@@ -95,6 +95,15 @@ public sealed interface Reply {
         }
     }
 
+    /** Answers {@link Request.Renew} with a receipt and a ticket that replace the last ones. */
+    record Renewed(byte[] receipt, Ticket ticket) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            ticket.write(out.u8(8).bytes(receipt));
+            return out;
+        }
+    }
+
     Writer write(Writer out);
 
     static Reply read(Reader in) {
@@ -111,6 +120,7 @@ public sealed interface Reply {
             case 5 -> new Challenge(in.u64());
             case 6 -> new End(in.choice(Reason.values()), in.u16());
             case 7 -> new Pending();
+            case 8 -> new Renewed(in.bytes(), Ticket.read(in));
             default -> throw new MalformedException("unknown reply of a voice server");
         };
     }

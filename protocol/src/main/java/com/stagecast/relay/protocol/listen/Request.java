@@ -89,6 +89,22 @@ public sealed interface Request {
         }
     }
 
+    /** Asks its server for a {@link Reply.Renewed}. */
+    record Renew() implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(7);
+        }
+    }
+
+    /** Shows a standby the sealed part of a renewed ticket. Its session lasts only as long as the newest that it saw. */
+    record Show(byte[] ticket) implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(8).bytes(ticket);
+        }
+    }
+
     Writer write(Writer out);
 
     static Request read(Reader in) {
@@ -99,6 +115,8 @@ public sealed interface Request {
             case 4 -> new Rest();
             case 5 -> new Proof(in.u64());
             case 6 -> new Leave();
+            case 7 -> new Renew();
+            case 8 -> new Show(in.bytes());
             default -> throw new MalformedException("unknown request of a listener");
         };
     }

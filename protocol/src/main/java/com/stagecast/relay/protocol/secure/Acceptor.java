@@ -117,16 +117,6 @@ public final class Acceptor {
         return now;
     }
 
-    private Ticket.@Nullable Opened openTicket(byte[] sealed) {
-        for (byte[] cellKey : cellKeys) {
-            Ticket.Opened ticket = Ticket.open(cellKey, sealed);
-            if (ticket != null) {
-                return ticket;
-            }
-        }
-        return null;
-    }
-
     /** The low 16 bits of its time, which span more than its life, and then a tag over all of that time. */
     private byte[] cookie(Address address, long id, long offeredMs) {
         byte[] context = new Writer().address(address).u64(id).u64(offeredMs).toBytes();
@@ -176,7 +166,7 @@ public final class Acceptor {
 
         /** The costly step, for after {@link #claim()} and safe on any thread. Null if the hello is not authentic. */
         public @Nullable Hello open() {
-            Ticket.Opened ticket = caller == Caller.TICKET ? openTicket(share) : null;
+            Ticket.Opened ticket = caller == Caller.TICKET ? Ticket.open(cellKeys, share) : null;
             byte[] secret = ticket != null ? ticket.secret() : caller == Caller.TICKET ? null : exchange.recover(share);
             if (secret == null) {
                 return null;

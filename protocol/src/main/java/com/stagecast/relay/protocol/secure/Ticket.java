@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.secure;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,23 @@ public record Ticket(byte[] sealed, byte[] secret) {
         return new Ticket(sealed.toBytes(), Keys.derive(cellKey, "ticket secret", salt));
     }
 
-    static @Nullable Opened open(byte[] cellKey, byte[] sealed) {
+    /** What one of these keys sealed, or null if none did. It proves nothing about who shows it. */
+    public static byte @Nullable [] contents(List<byte[]> cellKeys, byte[] sealed) {
+        Opened opened = open(cellKeys, sealed);
+        return opened == null ? null : opened.contents();
+    }
+
+    static @Nullable Opened open(List<byte[]> cellKeys, byte[] sealed) {
+        for (byte[] cellKey : cellKeys) {
+            Opened opened = open(cellKey, sealed);
+            if (opened != null) {
+                return opened;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Opened open(byte[] cellKey, byte[] sealed) {
         if (cellKey.length == 0 || sealed.length < SALT_BYTES) {
             return null;
         }

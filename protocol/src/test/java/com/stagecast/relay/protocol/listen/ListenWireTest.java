@@ -33,6 +33,7 @@ class ListenWireTest {
                         new Reply.Move(true),
                         new Reply.Challenge(-1),
                         new Reply.End(Reason.DRAINING, 50),
+                        new Reply.Renewed(joined.receipt(), joined.ticket()),
                         new Reply.Pending())
                 .forEach(reply -> check(reply, Reply::write, Reply::read));
         List.of(
@@ -41,6 +42,8 @@ class ListenWireTest {
                         new Request.Cover(MARK),
                         new Request.Rest(),
                         new Request.Proof(-1),
+                        new Request.Renew(),
+                        new Request.Show(new byte[5]),
                         new Request.Leave())
                 .forEach(request -> check(request, Request::write, Request::read));
         check(new AudioHead(true, SpeakerState.LOST, true, 35, 0, MARK), AudioHead::write, AudioHead::read);

@@ -81,9 +81,9 @@ public final class ListenerMachine implements Machine {
         return standby == null || standby.keys() == null ? null : standby.server();
     }
 
-    /** Lets a later listener resume with this token even after it expires. Empty before the first join. */
+    /** The newest, which stands in for this token for a few minutes. Empty before the first join. */
     public byte[] receipt() {
-        return search.receipt();
+        return search.credentials.receipt();
     }
 
     public ListenerStats stats() {
@@ -211,6 +211,8 @@ public final class ListenerMachine implements Machine {
             onAdvice(advice, nowNs);
         } else if (reply instanceof Reply.Move move && line == lines.server()) {
             startMove(move.leaveCell(), nowNs);
+        } else if (reply instanceof Reply.Renewed renewed && line == lines.server()) {
+            search.credentials.onRenewed(renewed);
         } else if (reply instanceof Reply.Challenge challenge) {
             line.onChallenge(challenge.nonce());
             lines.onNewAddress(line);
@@ -266,6 +268,9 @@ public final class ListenerMachine implements Machine {
         }
         boolean wasServer = line == lines.server();
         lines.drop(line, nowNs);
+        if (reason == Reason.TOKEN_EXPIRED) {
+            search.credentials.renewSoon();
+        }
         boolean replaced = reason == Reason.REPLACED && !search.mayHaveJoined(nowNs);
         if (wasServer && (replaced || reason == Reason.REMOVED || reason == Reason.ROOM_ENDED)) {
             end(Cause.of(reason));
@@ -303,6 +308,7 @@ public final class ListenerMachine implements Machine {
         long nextNs = failover.onTick(server, standby, movingInCell, nowNs);
         nextNs = Math.min(nextNs, repair(nowNs));
         nextNs = Math.min(nextNs, lines.onTick(nowNs));
+        search.credentials.tend(server, standby, nowNs);
         boolean hears = (server != null && server.hasSounded() && failover.isSound(server, nowNs))
                 || (standby != null && failover.isInDoubt() && standby.isSound(nowNs));
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;

@@ -46,14 +46,14 @@ final class Search implements Locator.Events {
     /** A join with no answer is whole or absent by then. */
     private static final long JOIN_SETTLES_NS = 10 * Timing.SECOND;
 
+    final Credentials credentials;
+
     private final Env env;
     private final Jam jam;
     private final Relay relay;
     private final String token;
     private final Locator locator;
     private final BiConsumer<Cause, Boolean> onSetback;
-    private byte[] receipt;
-    private @Nullable Ticket ticket;
     private String cell = "";
     private String preferredCell;
     private Goal goal = Goal.NONE;
@@ -86,14 +86,10 @@ final class Search implements Locator.Events {
         this.relay = relay;
         this.token = token;
         this.onSetback = onSetback;
-        receipt = options.receipt().clone();
+        credentials = new Credentials(env, options.receipt());
         preferredCell = options.preferredCell();
         locator = new Locator(env, relay, TokenRoom.of(token), this);
-        JoinRequest.checkFits(token, receipt);
-    }
-
-    byte[] receipt() {
-        return receipt.clone();
+        JoinRequest.checkFits(token, options.receipt());
     }
 
     /** The server that is being dialled. */
@@ -119,9 +115,7 @@ final class Search implements Locator.Events {
     /** Dials a server of the cell with the ticket. Null without one. */
     @Nullable
     Line dial(Reply.Standby standby) {
-        return ticket == null
-                ? null
-                : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true));
+        return !hasTicket() ? null : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true));
     }
 
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
@@ -158,8 +152,7 @@ final class Search implements Locator.Events {
         goal = Goal.NONE;
         failures++; // until the listener hears, which ends the search for good
         if (joined != null) {
-            receipt = joined.receipt();
-            ticket = joined.ticket();
+            credentials.onJoined(joined);
             cell = welcomed.cell();
             preferredCell = "";
             mayHaveJoinedUntilNs = 0;
@@ -175,12 +168,14 @@ final class Search implements Locator.Events {
     void onRefused(Reason reason, long retryNs, long nowNs) {
         boolean byTicket = usesTicket();
         line = null;
+        if (byTicket && (reason == Reason.REPLACED || reason == Reason.TOKEN_EXPIRED)) {
+            credentials.dropTicket();
+            retry(Cause.of(reason), 0, reason == Reason.REPLACED && !mayHaveJoined(nowNs));
+            return;
+        }
         switch (reason) {
             case ROOM_ENDED, REMOVED, WRONG_ROLE -> onSetback.accept(Cause.of(reason), true);
-            case REPLACED -> {
-                ticket = byTicket ? null : ticket;
-                retry(Cause.REPLACED, 0, byTicket && !mayHaveJoined(nowNs));
-            }
+            case REPLACED -> retry(Cause.REPLACED, 0, false);
             case BAD_TOKEN, TOKEN_EXPIRED -> {
                 // One server's keys or clock may be wrong, so another is asked before the application is given up on.
                 locator.avoid(candidateCell);
@@ -251,7 +246,7 @@ final class Search implements Locator.Events {
         } else {
             onSetback.accept(reason == null ? Cause.UNREACHABLE : Cause.of(reason), false);
         }
-        if (reason != null && ticket != null && goal == Goal.ANY_SERVER && !isTicketsTurn()) {
+        if (reason != null && hasTicket() && goal == Goal.ANY_SERVER && !isTicketsTurn()) {
             locator.stop(); // no cell takes joins, but ours may take the ticket
             dialNext(0);
         }
@@ -266,7 +261,7 @@ final class Search implements Locator.Events {
             locator.findServersForTicket(cell);
             return;
         }
-        if (!cell.isEmpty() && (goal == Goal.ANOTHER_CELL || ticket != null)) {
+        if (!cell.isEmpty() && (goal == Goal.ANOTHER_CELL || hasTicket())) {
             locator.avoid(cell);
         }
         locator.findServers(preferredCell);
@@ -274,11 +269,15 @@ final class Search implements Locator.Events {
 
     /** The listener's own cell and the others take turns. */
     private boolean isTicketsTurn() {
-        return ticket != null && goal == Goal.ANY_SERVER && failures % 2 == 0;
+        return hasTicket() && goal == Goal.ANY_SERVER && failures % 2 == 0;
+    }
+
+    private boolean hasTicket() {
+        return credentials.ticket() != null;
     }
 
     private boolean usesTicket() {
-        return ticket != null && candidateCell.equals(cell);
+        return hasTicket() && candidateCell.equals(cell);
     }
 
     private void dialNext(long retryNs) {
@@ -302,9 +301,10 @@ final class Search implements Locator.Events {
     }
 
     private Dialer.Greeting greet(boolean withTicket) {
+        Ticket ticket = credentials.ticket();
         return withTicket && ticket != null
                 ? Dialer.Greeting.withTicket(ticket, new byte[0])
-                : Dialer.Greeting.withToken(new JoinRequest(token, receipt).toBytes());
+                : Dialer.Greeting.withToken(new JoinRequest(token, credentials.receipt()).toBytes());
     }
 
     private long giveUpNs(Line dialled) {
@@ -330,7 +330,7 @@ final class Search implements Locator.Events {
     }
 
     private Cause unknownRoomCause() {
-        return receipt.length > 0 ? Cause.ROOM_ENDED : Cause.NO_SUCH_ROOM;
+        return credentials.receipt().length > 0 ? Cause.ROOM_ENDED : Cause.NO_SUCH_ROOM;
     }
 
     private boolean isUnknownForGood(long nowNs) {

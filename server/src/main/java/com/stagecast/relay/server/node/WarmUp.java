@@ -72,7 +72,7 @@ final class WarmUp implements Env {
         } catch (Tokens.BadTokenException e) {
             throw new AssertionError("the token was minted with this very key", e);
         }
-        Receipt.sign(identity, 1, participant, 1);
+        Receipt.sign(identity, 1, participant, 1, new Receipt.Stamp(Receipt.digest(participant), 1));
         cipher.seal(cellKey, 1, new Writer().raw(body));
         for (int listener = 0; listener < 32; listener++) {
             cipher.copyFor(listener, 1, 2);

@@ -228,18 +228,20 @@ class HostileClientTest {
 
     @Test
     void aReceiptOrAPassExcusesOnlyItsOwnersExpiredToken() {
-        byte[] receipt = joined(listener(0, cluster.token("ann", "side", Access.LISTENER), NONE))
-                .receipt();
+        long lastMs = cluster.wallMs() - Claims.LEEWAY_MS + 2000;
+        String token = cluster.token(new Claims("ann", "side", Access.LISTENER, 0, lastMs));
+        byte[] receipt = joined(listener(0, token, NONE)).receipt();
+        world.runFor(3 * SECOND);
         byte[] pass = statusOf(speaker("side", cluster.token("ann", "side", Access.SPEAKER), NONE, ++sessions))
                 .pass();
 
         assertThat(List.of(
                         refusalOfListener(listener(0, expired("bob", "side", Access.LISTENER), receipt)),
+                        refusalOfListener(listener(0, expired("ann", "side", Access.LISTENER), receipt)),
                         refusalOfListener(listener(0, expired("ann", ROOM, Access.LISTENER), receipt)),
                         refusalOfSpeaker(speaker(ROOM, expired("caster", ROOM, Access.SPEAKER), pass, ++sessions))))
                 .containsOnly(Reason.TOKEN_EXPIRED);
-        assertThat(joined(listener(0, expired("ann", "side", Access.LISTENER), receipt)))
-                .isNotNull();
+        assertThat(joined(listener(0, token, receipt))).isNotNull();
     }
 
     @Test

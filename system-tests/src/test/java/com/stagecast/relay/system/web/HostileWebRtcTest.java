@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.system.hostile.Mutator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -89,7 +90,8 @@ class HostileWebRtcTest {
         }
         show.run(500);
 
-        assertThat(show.packets)
+        // 3 and 4 leave the server together, and the network may swap them.
+        assertThat(show.packets.stream().sorted(Comparator.comparingLong(Show.Packet::index)))
                 .extracting(packet -> packet.captureNs() & 0xff)
                 .containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
         assertThat(show.counter(show.owner, "dropped_total:forged_or_replayed")).isEqualTo(3);

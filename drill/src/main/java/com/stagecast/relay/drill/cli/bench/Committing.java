@@ -48,6 +48,11 @@ final class Committing implements Machine {
             String participant = waiting.remove();
             roster.join(ROOM, participant, null, env.nowNs(), new Claim.Holder() {
                 @Override
+                public Receipt.Stamp stamp() {
+                    return new Receipt.Stamp(0, 0);
+                }
+
+                @Override
                 public void onCommitted(Receipt receipt) {
                     onCommitted.run();
                 }

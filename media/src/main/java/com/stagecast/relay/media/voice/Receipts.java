@@ -1,0 +1,84 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.token.Bearer;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and signs receipts, off the voice server's thread. Calls and callbacks are on it. */
+public final class Receipts {
+    /** Renewals come at about 90 a second. One that finds no room is asked for again, minutes before it matters. */
+    private static final int MAX_SIGNING = 64;
+
+    private final Env env;
+    private final NodeContext context;
+    private final CellClock clock;
+    private int signing;
+
+    /**
+     * A token, checked together with the receipt beside it.
+     *
+     * @param token its {@link Receipt#digest}
+     * @param receipt as it was shown, and not necessarily genuine
+     */
+    public record Checked(
+            Bearer bearer, long token, @Nullable Receipt receipt) {}
+
+    Receipts(NodeContext context, CellClock clock) {
+        env = context.env();
+        this.context = context;
+        this.clock = clock;
+    }
+
+    /** The receipt may be empty. The caller bounds how many checks it has in flight. */
+    public void check(String token, byte[] receipt, Consumer<Checked> done) {
+        long wallMs = env.wallMs();
+        long cellMs = clock.nowMs();
+        env.offload(() -> check(token, parse(receipt), wallMs, cellMs), done);
+    }
+
+    /** Signs for somebody who is here now. A server with too many to sign does not call back. */
+    public void sign(long room, String participant, long generation, long token, Consumer<byte[]> done) {
+        if (signing >= MAX_SIGNING) {
+            env.counters().dropped("renewal_while_busy").increment();
+            return;
+        }
+        signing++;
+        Receipt.Stamp stamp = stamp(token);
+        env.offload(() -> Receipt.sign(context.identity(), room, participant, generation, stamp), receipt -> {
+            signing--;
+            env.counters().get("renewals_total").increment();
+            done.accept(receipt.toBytes());
+        });
+    }
+
+    Receipt.Stamp stamp(long token) {
+        return Receipt.Stamp.at(clock.nowMs(), token);
+    }
+
+    private Checked check(String token, @Nullable Receipt receipt, long wallMs, long cellMs) {
+        long digest = Receipt.digest(token);
+        Bearer bearer = Bearer.of(
+                context.tokens(),
+                token,
+                wallMs,
+                receipt != null && receipt.stamp().token() == digest ? receipt.room() : 0,
+                claims -> receipt != null
+                        && !receipt.stamp().hasLapsed(cellMs)
+                        && receipt.isFor(context.identity().trust(), claims.participant()));
+        return new Checked(bearer, digest, receipt);
+    }
+
+    /** One that cannot be read is as good as none, and costs a client with a good token nothing. */
+    private static @Nullable Receipt parse(byte[] receipt) {
+        try {
+            return receipt.length == 0 ? null : Receipt.read(new Reader(receipt));
+        } catch (MalformedException e) {
+            return null;
+        }
+    }
+}
