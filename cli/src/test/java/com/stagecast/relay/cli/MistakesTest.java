@@ -11,7 +11,10 @@ import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands say to a typo, a forgotten option, or an output that takes nothing. */
 @Timeout(120)
@@ -102,9 +107,26 @@ class MistakesTest {
         assertThat(listenIn("cell-1").err()).contains("in cell cell-1").doesNotContain("That is not");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"records backup", "listen --room final --seconds 0.1 --out"})
+    void aFileThatExistsIsReplacedOnlyOnRequest(String command, @TempDir Path own) throws IOException {
+        Path file = Files.writeString(own.resolve("earlier"), "precious");
+        List<Object> words = new ArrayList<>(List.of(command.split(" ")));
+        words.add(file);
+
+        Result refused = run(words.toArray());
+        assertThat(refused.status()).isEqualTo(2);
+        assertThat(refused.err()).contains(file + " exists", "--overwrite");
+        assertThat(file).hasContent("precious");
+
+        words.add("--overwrite");
+        assertThat(run(words.toArray()).status()).isZero();
+        assertThat(Files.size(file)).isGreaterThan("precious".length());
+    }
+
     private static Result listenIn(String cell) {
         return run(
-                "listen", "--room", "final", "--cell", cell, "--seconds", 0.1, "--out", folder.resolve("heard.opus"));
+                "listen", "--room", "final", "--cell", cell, "--seconds", 0.1, "--out", folder.resolve(cell + ".opus"));
     }
 
     private static void assertFailsToWrite(Process process) throws Exception {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.cli.audio;
 
 import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -45,6 +46,9 @@ public final class ListenCommand implements Callable<Integer> {
     @Option(names = "--out", required = true, paramLabel = "FILE", description = "The file, or - for standard output.")
     private String file = "";
 
+    @Option(names = "--overwrite", description = OutputFiles.OVERWRITE_HELP)
+    private boolean overwrite;
+
     @Option(names = "--cell", description = "The cell to try first.")
     private String cell = "";
 
@@ -57,6 +61,9 @@ public final class ListenCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (!(seconds > 0)) {
             throw new IllegalArgumentException("--seconds must be more than 0");
+        }
+        if (!isPiped()) {
+            OutputFiles.requireFree(Path.of(file), overwrite);
         }
         Duration patience = join.patience();
         String token = join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
@@ -94,9 +101,18 @@ public final class ListenCommand implements Callable<Integer> {
         return inbox.status().state() != ListenerState.ENDED && !interrupted;
     }
 
+    private boolean isPiped() {
+        return file.equals("-");
+    }
+
+    private OutputStream open(Path path) throws IOException {
+        OutputFiles.requireFree(path, overwrite);
+        return Files.newOutputStream(path);
+    }
+
     private void record(Inbox inbox) throws IOException, InterruptedException {
-        boolean piped = file.equals("-");
-        OutputStream out = piped ? new FileOutputStream(FileDescriptor.out) : Files.newOutputStream(Path.of(file));
+        boolean piped = isPiped();
+        OutputStream out = piped ? new FileOutputStream(FileDescriptor.out) : open(Path.of(file));
         OpusWriter writer = new OpusWriter(out, ThreadLocalRandom.current().nextInt());
         Recording recording = new Recording(writer);
         long startNs = System.nanoTime();

@@ -1,6 +1,7 @@
 package com.stagecast.relay.cli.records;
 
 import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.cli.cluster.DirOption;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Node;
@@ -129,12 +130,16 @@ public final class RecordsCommand {
     }
 
     @Command(description = "Save all that a running group has acknowledged.")
-    void backup(@Mixin Target target, @Parameters(paramLabel = "FILE") Path file) throws IOException {
-        if (Files.isDirectory(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
-            throw new IllegalArgumentException(file + " is not the name of a file in a folder that exists");
-        }
+    void backup(
+            @Mixin Target target,
+            @Option(names = "--overwrite", description = OutputFiles.OVERWRITE_HELP) boolean overwrite,
+            @Parameters(paramLabel = "FILE") Path file)
+            throws IOException {
+        OutputFiles.requireFree(file, overwrite);
         try (GroupAdmin admin = target.connect()) {
-            Durable.write(file, admin.backup().toBytes());
+            byte[] backup = admin.backup().toBytes();
+            OutputFiles.requireFree(file, overwrite);
+            Durable.write(file, backup);
         }
         out().println("Saved " + target.group().name() + " in " + file + " (" + Files.size(file) + " bytes).");
     }

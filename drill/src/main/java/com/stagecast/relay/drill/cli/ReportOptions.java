@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli;
 
+import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.report.Reports;
 import java.io.IOException;
@@ -34,10 +35,10 @@ final class ReportOptions {
     /** The same without the terminal. */
     int save(Report report) throws IOException {
         if (json != null) {
-            Reports.writeJson(report, json);
+            Reports.writeJson(report, OutputFiles.keepingFormer(json));
         }
         if (html != null) {
-            Reports.writeHtml(report, html);
+            Reports.writeHtml(report, OutputFiles.keepingFormer(html));
         }
         return report.verdict().exitStatus();
     }

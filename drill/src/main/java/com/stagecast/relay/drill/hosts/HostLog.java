@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.cli.OutputFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,6 @@ record HostLog(
     }
 
     void write(Path folder) throws IOException {
-        JSON.writeValue(folder.resolve(host + SUFFIX).toFile(), this);
+        JSON.writeValue(OutputFiles.keepingFormer(folder.resolve(host + SUFFIX)).toFile(), this);
     }
 }

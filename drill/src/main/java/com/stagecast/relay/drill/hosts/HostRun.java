@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.hosts;
 
+import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.hosts.HostClock.Reading;
 import com.stagecast.relay.drill.hosts.HostList.Host;
@@ -114,7 +115,8 @@ public final class HostRun implements Premises {
         }
         director.setZero(first.zeroNs());
         rig.open(ip(self));
-        Player.play(plan.scenario(), rig, progress).write(out.resolve(self.name() + HostLog.RECORD_SUFFIX));
+        Player.play(plan.scenario(), rig, progress)
+                .write(OutputFiles.keepingFormer(out.resolve(self.name() + HostLog.RECORD_SUFFIX)));
         clock.forget();
         director.runUntil(plan.endNs() - Timing.SECOND / 2);
         // A host that stays cut off has no clients, so its first reading is all that matters.
@@ -188,7 +190,7 @@ public final class HostRun implements Premises {
             if (Files.exists(fleet.log(node))) {
                 byte[] log = Files.readAllBytes(fleet.log(node));
                 Files.write(
-                        out.resolve(node.name() + ".log"),
+                        OutputFiles.keepingFormer(out.resolve(node.name() + ".log")),
                         Arrays.copyOfRange(log, Math.max(0, log.length - LOG_TAIL_BYTES), log.length));
             }
         }

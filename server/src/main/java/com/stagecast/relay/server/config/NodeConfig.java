@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's entry in the cluster file.
@@ -13,8 +14,15 @@ import java.util.List;
  * @param node what the rest of the cluster knows of it
  * @param bind the address that its sockets listen on
  * @param hostNames DNS names that lead to it, for its TLS certificate and for URLs
+ * @param metrics where its metrics and probes listen and are reached, if not beside its other ports
  */
-public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, VoiceTuning tuning, EdgeSettings edge) {
+public record NodeConfig(
+        Node node,
+        InetAddress bind,
+        List<String> hostNames,
+        VoiceTuning tuning,
+        EdgeSettings edge,
+        @Nullable Address metrics) {
     /** How many ports a node owns, counting from its first. */
     public static final int PORTS = 8;
 
@@ -34,6 +42,10 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
         }
     }
 
+    public NodeConfig(Node node, InetAddress bind, List<String> hostNames, VoiceTuning tuning, EdgeSettings edge) {
+        this(node, bind, hostNames, tuning, edge, null);
+    }
+
     /** A node that binds the address that it advertises. */
     public static NodeConfig of(Node node) {
         return new NodeConfig(
@@ -45,11 +57,11 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
     }
 
     public NodeConfig with(VoiceTuning newTuning) {
-        return new NodeConfig(node, bind, hostNames, newTuning, edge);
+        return new NodeConfig(node, bind, hostNames, newTuning, edge, metrics);
     }
 
     public NodeConfig with(EdgeSettings newEdge) {
-        return new NodeConfig(node, bind, hostNames, tuning, newEdge);
+        return new NodeConfig(node, bind, hostNames, tuning, newEdge, metrics);
     }
 
     public String name() {
@@ -70,11 +82,15 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
     }
 
     public InetSocketAddress bindOf(Service service) {
-        return new InetSocketAddress(bind, addressOf(service).port());
+        Address apart = apart(service);
+        return apart != null
+                ? apart.toSocketAddress()
+                : new InetSocketAddress(bind, addressOf(service).port());
     }
 
     public Address addressOf(Service service) {
-        return node.address().withPort(node.address().port() + service.offset);
+        Address apart = apart(service);
+        return apart != null ? apart : node.address().withPort(node.address().port() + service.offset);
     }
 
     /** Browsers trust plain HTTP to their own machine, and would warn about the cluster's own certificate. */
@@ -87,6 +103,12 @@ public record NodeConfig(Node node, InetAddress bind, List<String> hostNames, Vo
         boolean tls = service == Service.API || (service == Service.EDGE && servesEdgeOverTls());
         Address address = addressOf(service);
         return (tls ? "https://" : "http://")
-                + (hostNames.isEmpty() ? address : hostNames.getFirst() + ":" + address.port());
+                + (hostNames.isEmpty() || apart(service) != null
+                        ? address
+                        : hostNames.getFirst() + ":" + address.port());
+    }
+
+    private @Nullable Address apart(Service service) {
+        return service == Service.METRICS ? metrics : null;
     }
 }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,6 +21,7 @@ final class NodeTable {
             "roles",
             "address",
             "bind",
+            "metrics_address",
             "host_names",
             "cell",
             "lane",
@@ -53,7 +55,7 @@ final class NodeTable {
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
         onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
         onlyFor(in, roles, List.of("rtp_from", "demo_backend"), Role.VOICE);
-        Address address = address(in);
+        Address address = address(in, "address", 0x10000 - NodeConfig.PORTS);
         InetAddress ip = address.toSocketAddress().getAddress();
         Node node = new Node(
                 name(in, "name"),
@@ -75,7 +77,8 @@ final class NodeTable {
                 in.has("bind") ? ip(in, "bind", in.text("bind")) : ip,
                 hostNames(in),
                 tuning,
-                EdgeSettings.read(in));
+                EdgeSettings.read(in),
+                in.has("metrics_address") ? address(in, "metrics_address", 0xffff) : null);
     }
 
     /** Leaves out what is at its default. */
@@ -89,6 +92,7 @@ final class NodeTable {
                 "bind",
                 config.bind().getHostAddress(),
                 config.advertisedIp().getHostAddress());
+        putUnless(out, "metrics_address", Objects.toString(config.metrics(), ""), "");
         config.hostNames().forEach(name -> out.withArrayProperty("host_names").add(name));
         putUnless(out, "cell", isInCell(node.roles()) ? node.cell() : "", "");
         putUnless(out, "lane", isInLane(node.roles()) ? Spelling.of(node.lane()) : "", "");
@@ -147,19 +151,18 @@ final class NodeTable {
         return in.texts("host_names");
     }
 
-    private static Address address(Table in) {
-        Matcher parts = IP_AND_PORT.matcher(in.text("address"));
+    private static Address address(Table in, String key, int highestPort) {
+        Matcher parts = IP_AND_PORT.matcher(in.text(key));
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
-        int highest = 0x10000 - NodeConfig.PORTS;
-        if (port < 1 || port > highest) {
+        if (port < 1 || port > highestPort) {
             throw in.bad(
-                    "address",
-                    "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highest + ", not \"" + in.text("address")
+                    key,
+                    "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highestPort + ", not \"" + in.text(key)
                             + "\"");
         }
-        InetAddress ip = ip(in, "address", parts.group(1));
+        InetAddress ip = ip(in, key, parts.group(1));
         if (ip.isAnyLocalAddress()) {
-            throw in.bad("address", "is what others send to, so it cannot be " + parts.group(1) + "; bind can");
+            throw in.bad(key, "is what others send to, so it cannot be " + parts.group(1) + "; bind can");
         }
         return Address.of(new InetSocketAddress(ip, port));
     }

@@ -64,6 +64,14 @@ class InstallTest {
     }
 
     @Test
+    void theUnitLetsItsUserBindPort443() throws IOException {
+        InstallFiles.write(ClusterDir.create(folder, plan(2, 1)));
+
+        assertThat(Files.readAllLines(folder.resolve("install/stagecast@.service")))
+                .contains("User=stagecast", "AmbientCapabilities=CAP_NET_BIND_SERVICE");
+    }
+
+    @Test
     void eachClusterHasItsOwnKeyAndNeverGetsASecondByAccident() throws IOException {
         ClusterDir one = ClusterDir.create(folder.resolve("one"), plan(2, 1));
         String url = one.relayUrl();

@@ -13,6 +13,7 @@ import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -35,7 +36,9 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,6 +139,26 @@ class RunningNodeTest {
 
         admin(new Write.Drain(Write.Target.NODE, "one", 1, true));
         await(() -> canary() == CanaryState.DEAF);
+    }
+
+    @Test
+    void servesMetricsOnlyAtTheirOwnAddress() throws Exception {
+        NodeConfig plain = dir.read().node("two");
+        Address beside = plain.addressOf(NodeConfig.Service.METRICS);
+        String apart = "127.0.0.78:" + beside.port();
+        String named = "name = \"two\"";
+        Files.writeString(
+                dir.clusterFile(),
+                Files.readString(dir.clusterFile())
+                        .replace('\'', '"')
+                        .replace(named, named + "\nmetrics_address = \"" + apart + "\""));
+        running.add(RunningNode.start(dir, "two", Hooks.NONE));
+
+        Address own = ClusterFile.parse(dir.read().toToml()).node("two").addressOf(NodeConfig.Service.METRICS);
+        assertThat(own).hasToString(apart);
+        assertThat(LocalCluster.probe(own, "/livez")).isEqualTo("ok\n");
+        assertThatThrownBy(() -> new Socket(plain.advertisedIp(), beside.port()).close())
+                .isInstanceOf(ConnectException.class);
     }
 
     @Test
