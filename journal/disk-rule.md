@@ -55,6 +55,12 @@ After the second fix, the worst of 72 kills, pauses and cuts of a leader was 1.9
 
 Following the runbook on a running cluster found one more: the API refused to add a node with the registry's role, so a replacement could vote and lead while no broker dialled it (2c910c6).
 
+## Ending a wait
+
+A group of three waits when one member restarts while another is dead. The ways out were a stand-in node under the dead one's name, or `records recover`: five steps, a restart of every member, and a leap of all versions.
+All that the gate lacks is somebody's word that the answering disks were not rolled back, so `records stop-waiting` gives just that, to the running members. Raft's own rules then hold, and the dead member may return.
+Ending the wait by a timer was rejected: it would lose a write in exactly the case that the rule is for. An empty or damaged disk can be seen, so it never counts towards the majority that goes on.
+
 ## TLS without more secrets
 
 Members prove themselves with the node keys that they already have, so there is no authority to run for each group. The first version used the Ed25519 key directly in the JDK's TLS (0885934).

@@ -23,8 +23,11 @@ import java.util.stream.IntStream;
  */
 public final class Stewardship {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
-    private static final long POLL_EVERY_NS = 300 * Timing.MS;
+    private static final long POLL_EVERY_NS = 200 * Timing.MS;
     private static final long REPORT_LIFE_NS = Timing.SECOND;
+
+    /** A hand-over that fails holds writes up for a second. */
+    private static final long HAND_OVER_AGAIN_NS = 2 * Timing.SECOND;
 
     private final NodeContext context;
     private final Mesh mesh;
@@ -35,8 +38,8 @@ public final class Stewardship {
     private long pollAtNs;
     private long handOverAtNs;
 
-    /** A fellow's reach, and the peers that we missed as we asked for it, each by duty. */
-    private record Report(long askedNs, List<Set<String>> missed, List<Reach> reach) {}
+    /** A fellow's reach, and our own as we asked for it, each by duty. */
+    private record Report(long askedNs, List<Reach> ours, List<Reach> theirs) {}
 
     /** @param duties the weightiest first: a later one counts only between members that tie in the earlier */
     public Stewardship(NodeContext context, Mesh mesh, ReplicatedLog log, List<Duty> duties) {
@@ -51,13 +54,13 @@ public final class Stewardship {
     public boolean isCutOff(Duty duty, String peer) {
         int index = duties.indexOf(duty);
         return reports.values().stream()
-                .anyMatch(report -> report.missed().get(index).contains(peer)
-                        && report.reach().get(index).answering().contains(peer));
+                .anyMatch(report -> !report.ours().get(index).has(peer)
+                        && report.theirs().get(index).has(peer));
     }
 
     /** Whether this leader knows what becomes of a duty's peers: it reaches some, and those that it misses seem dead. */
     public boolean oversees(Duty duty) {
-        Set<String> missed = missed(duty);
+        List<String> missed = missed(duty);
         return missed.isEmpty()
                 || (missed.size() < peers(duty).size() && missed.stream().noneMatch(peer -> isCutOff(duty, peer)));
     }
@@ -67,14 +70,12 @@ public final class Stewardship {
             return lookAtNs;
         }
         lookAtNs = now + LOOK_EVERY_NS;
-        List<Set<String>> missed =
-                log.isLeader() ? duties.stream().map(this::missed).toList() : List.of();
-        if (missed.stream().allMatch(Set::isEmpty)) {
-            reports.clear();
-        } else {
+        if (log.isLeader() && duties.stream().anyMatch(duty -> !missed(duty).isEmpty())) {
             reports.values().removeIf(report -> now - report.askedNs() > REPORT_LIFE_NS);
-            poll(now, missed);
-            handOverIfOutdone(now, missed);
+            poll(now);
+            handOverIfOutdone(now);
+        } else {
+            reports.clear();
         }
         boolean cutOff = !reports.isEmpty()
                 && duties.stream().anyMatch(duty -> missed(duty).stream().anyMatch(peer -> isCutOff(duty, peer)));
@@ -82,22 +83,23 @@ public final class Stewardship {
         return lookAtNs;
     }
 
-    private void poll(long now, List<Set<String>> missed) {
+    private void poll(long now) {
         if (now >= pollAtNs) {
             pollAtNs = now + POLL_EVERY_NS;
+            List<Reach> ours = reach();
             log.fellows()
                     .poll((fellow, bytes) ->
-                            reports.put(fellow, new Report(now, missed, new Reader(bytes).list(Reach::read))));
+                            reports.put(fellow, new Report(now, ours, new Reader(bytes).list(Reach::read))));
         }
     }
 
-    /** A hand-over holds writes up, so one that fails is not tried again at once. */
-    private void handOverIfOutdone(long now, List<Set<String>> missed) {
+    private void handOverIfOutdone(long now) {
+        List<Reach> ours = reach();
         Map<String, long[]> gains = new TreeMap<>();
         reports.forEach((fellow, report) -> gains.put(
                 fellow,
                 IntStream.range(0, duties.size())
-                        .mapToLong(duty -> gain(duty, missed.get(duty), report))
+                        .mapToLong(duty -> gain(duty, ours.get(duty), report))
                         .toArray()));
         List<String> heirs = gains.entrySet().stream()
                 .filter(each -> Arrays.compare(each.getValue(), new long[duties.size()]) > 0)
@@ -105,35 +107,35 @@ public final class Stewardship {
                 .map(Map.Entry::getKey)
                 .toList();
         if (!heirs.isEmpty() && now >= handOverAtNs) {
-            handOverAtNs = now + Reach.STEADY_NS;
+            handOverAtNs = now + HAND_OVER_AGAIN_NS;
             log.fellows().handOver(heirs);
         }
     }
 
-    private long gain(int duty, Set<String> missed, Report report) {
-        Reach theirs = report.reach().get(duty);
-        long won = missed.stream()
-                .filter(peer -> report.missed().get(duty).contains(peer)
-                        && theirs.steady().contains(peer))
-                .count();
-        long lost = peers(duties.get(duty)).stream()
-                .filter(peer -> !missed.contains(peer) && !theirs.answering().contains(peer))
-                .count();
-        return won - lost;
+    private long gain(int duty, Reach ours, Report report) {
+        Reach theirs = report.theirs().get(duty);
+        long gain = 0;
+        for (String peer : peers(duties.get(duty))) {
+            if (ours.has(peer)) {
+                gain -= theirs.has(peer) ? 0 : 1;
+            } else if (theirs.outdoes(report.ours().get(duty), peer)) {
+                gain++;
+            }
+        }
+        return gain;
     }
 
     private byte[] report() {
-        return new Writer()
-                .list(
-                        duties,
-                        (out, duty) -> Reach.of(context.self(), mesh, duty).write(out))
-                .toBytes();
+        return new Writer().list(reach(), (out, each) -> each.write(out)).toBytes();
     }
 
-    private Set<String> missed(Duty duty) {
-        Set<String> missed = peers(duty);
-        missed.removeAll(Reach.of(context.self(), mesh, duty).answering());
-        return missed;
+    private List<Reach> reach() {
+        return duties.stream().map(duty -> Reach.of(context.self(), mesh, duty)).toList();
+    }
+
+    private List<String> missed(Duty duty) {
+        Reach reach = Reach.of(context.self(), mesh, duty);
+        return peers(duty).stream().filter(peer -> !reach.has(peer)).toList();
     }
 
     /** Voice servers talk only to their own cell. */

@@ -30,6 +30,7 @@ public final class Link {
     private final Role role;
     private final String cell;
     private final boolean dialed;
+    private final Answers answers;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private final Allowance signatures = new Allowance(PING_INTERVAL_NS / 2, Timing.SECOND);
     private @Nullable Session session;
@@ -39,8 +40,6 @@ public final class Link {
     private int vettedSerial;
     private PeerClock clock = new PeerClock();
     private long heardNs;
-    private long answeredNs;
-    private long answeringSinceNs;
     private long catalogVersion;
     private String build = "";
     private int sessions;
@@ -51,7 +50,7 @@ public final class Link {
         this.role = role;
         this.cell = cell;
         this.dialed = dialed;
-        answeredNs = env.nowNs() - DOWN_AFTER_NS;
+        answers = new Answers(env);
     }
 
     public String node() {
@@ -76,14 +75,8 @@ public final class Link {
         return silentNs() < DOWN_AFTER_NS;
     }
 
-    /** Stricter than {@link #isUp}: it has lately answered a ping, so it hears us too. */
-    public boolean isAnswering() {
-        return env.nowNs() - answeredNs < DOWN_AFTER_NS;
-    }
-
-    /** For how long it has answered every ping. */
-    public long steadyNs() {
-        return hasMissedAPing() ? 0 : env.nowNs() - answeringSinceNs;
+    public Answers answers() {
+        return answers;
     }
 
     /** How long ago anything last arrived, or {@code Long.MAX_VALUE} if nothing has. */
@@ -184,17 +177,6 @@ public final class Link {
 
     void heard() {
         heardNs = env.nowNs();
-    }
-
-    void answered() {
-        if (hasMissedAPing()) {
-            answeringSinceNs = env.nowNs();
-        }
-        answeredNs = env.nowNs();
-    }
-
-    private boolean hasMissedAPing() {
-        return env.nowNs() - answeredNs > PING_INTERVAL_NS * 3 / 2;
     }
 
     void runs(String version) {

@@ -321,6 +321,6 @@ public final class Mesh implements Machine {
 
     private void onPong(Link link, Reader in) {
         link.clock().onAnswer(in.varint(), in.varint(), env.nowNs());
-        link.answered();
+        link.answers().onAnswer();
     }
 }

@@ -17,6 +17,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -87,6 +88,25 @@ class CutOffLeaderTest {
     }
 
     @Test
+    void aLeaderThatIsCutOffYieldsEvenToMembersThatKeepStalling() {
+        start(9);
+        Node cut = leader(Role.DIRECTORY);
+        List<Address> members = show.nodes(Role.DIRECTORY, ONE).stream()
+                .map(node -> node.addressOf(Role.DIRECTORY))
+                .toList();
+        World world = show.cluster.world();
+        world.setNetwork((_, to, _, arriveAfterNs) -> {
+            long untilWakingNs = Math.max(0, 450 * MS - world.nowNs() % SECOND);
+            arriveAfterNs.accept(MS / 10 + (members.contains(to) ? untilWakingNs : 0));
+        });
+        assertThat(changesOfLeader(Role.DIRECTORY, 6)).isZero();
+
+        show.inject(Kind.CUT_FROM_VOICE_SERVERS, List.of(cut));
+        assertThat(changesOfLeader(Role.DIRECTORY, 4)).isOne();
+        assertThat(show.total(Role.VOICE, "directory_tenures_lost_total")).isZero();
+    }
+
+    @Test
     void withNoMemberBetterPlacedTheLeadStaysAndTheListOwnsUp() {
         start(5);
         List<Show.Fan> fans = show.seat(30, ONE);
@@ -143,7 +163,7 @@ class CutOffLeaderTest {
 
     private void start(long seed) {
         show = new Show(Scale.of(3, 3, 100), seed);
-        show.runFor(3 * SECOND);
+        show.runFor(6 * SECOND);
     }
 
     private void cut(Node node, Set<String> from) {
