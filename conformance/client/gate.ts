@@ -1,6 +1,6 @@
 import { type Frame, LANE_B, MAX_AGE_MS } from "./frame.js";
 
-export type Verdict = "play" | "duplicate" | "fenced" | "old";
+export type Verdict = "play" | "duplicate" | "fenced" | "old" | "expired";
 
 /** "The last gate" of docs/protocol-listen.md. A listener has one for life, whichever server it is on. */
 export class Gate {
@@ -11,6 +11,7 @@ export class Gate {
   judge(frame: Frame, ageMs: number): Verdict {
     const lane = frame.flags & LANE_B ? 1 : 0;
     this.epochs[lane] = Math.max(this.epochs[lane], frame.brokerEpoch);
+    if (frame.lifeUs !== undefined && ageMs >= frame.lifeUs / 1000) return "expired";
     if (frame.grant < this.mark.grant || frame.brokerEpoch < this.epochs[lane]) return "fenced";
     if (frame.grant === this.mark.grant && frame.sequence <= this.mark.sequence) return "duplicate";
     if (ageMs >= MAX_AGE_MS) return "old";

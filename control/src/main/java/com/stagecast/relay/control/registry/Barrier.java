@@ -4,6 +4,7 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. For each of its slots:
@@ -27,6 +29,8 @@ import java.util.stream.Stream;
  *   <li>only then the broker confirms it, or the last lease without it is waited out;
  *   <li>the last frame that the broker admitted grows too old to be played.
  * </ol>
+ *
+ * <p>A fence that leaves its holder talking, under notice, is a {@link Changeover}'s.
  *
  * <p>A lone voter need not reach the fence if the broker confirms it, so a cluster of one cell can lose a bridge.
  *
@@ -55,6 +59,9 @@ final class Barrier {
     private static final class Run {
         final List<Watch> watches;
         long proposeAtNs;
+
+        @Nullable
+        Changeover changeover;
 
         Run(Fence fence) {
             watches = fence.slots().stream().map(Watch::new).toList();
@@ -99,6 +106,9 @@ final class Barrier {
     }
 
     void onAck(Link broker, FenceMessage.Ack ack) {
+        if (!runs.isEmpty()) {
+            wake(); // a changeover may be waiting for any sign of life
+        }
         Run run = runs.get(ack.version());
         Fence fence = state.fences().at(ack.version());
         if (run == null || fence == null) {
@@ -109,8 +119,15 @@ final class Barrier {
                 watch.silentAtNs =
                         Math.min(watch.silentAtNs, env.nowNs() + Math.max(0, quietWaitNs(fence) - ack.quietNs()));
                 watch.queryAtNs = NEVER;
-                wake();
             }
+        }
+    }
+
+    void onPromise(Link broker, FenceMessage.Promise promise) {
+        Run run = runs.get(promise.version());
+        if (run != null && run.changeover != null) {
+            run.changeover.onPromise(broker, promise);
+            wake();
         }
     }
 
@@ -130,22 +147,9 @@ final class Barrier {
 
     private void advance(Fence fence, List<Blocked> byLane, long now) {
         Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(fence));
-        long passAtNs = run.proposeAtNs;
-        for (Watch watch : run.watches) {
-            Slot slot = Objects.requireNonNull(catalog.slot(watch.slot));
-            if (!isPast(slot, fence)) {
-                if (watch.silentAtNs == NEVER) {
-                    begin(fence, slot, watch, byLane.get(slot.lane().ordinal()), now);
-                }
-                if (now >= watch.queryAtNs) {
-                    query(fence, slot, watch, now);
-                }
-                checkAtNs = Math.min(checkAtNs, watch.queryAtNs);
-                passAtNs = Math.max(passAtNs, watch.silentAtNs);
-            }
-        }
-        if (state.fences().oldestOf(fence.room()) < fence.version()) {
-            return; // an earlier room of this name may still be heard
+        long passAtNs = Math.max(run.proposeAtNs, silentAtNs(fence, run, byLane, now));
+        if (state.fences().followsNamesake(fence)) {
+            return;
         }
         if (now >= passAtNs) {
             proposer.propose(new Command.Pass(fence.version()));
@@ -155,29 +159,62 @@ final class Barrier {
         checkAtNs = Math.min(checkAtNs, passAtNs);
     }
 
+    private long silentAtNs(Fence fence, Run run, List<Blocked> byLane, long now) {
+        if (state.fences().isOvertaken(fence)) {
+            return run.changeover == null ? NEVER : run.changeover.silentAtNs();
+        }
+        Room room = catalog.room(fence.roomId());
+        if (room == null || !room.notice().isGiven()) {
+            return watch(fence, run, byLane, now);
+        }
+        if (run.changeover == null) {
+            run.changeover = new Changeover(env, mesh, brokers, proposer, fence);
+        }
+        long againNs = run.changeover.advance(
+                room.notice(),
+                slot -> mayTakeWord(fence, slot, byLane.get(slot.lane().ordinal())),
+                slot -> byLane.get(slot.lane().ordinal()).below() >= fence.version() && voters.areInTouch(slot.lane()),
+                now);
+        checkAtNs = Math.min(checkAtNs, againNs);
+        return run.changeover.silentAtNs();
+    }
+
+    private long watch(Fence fence, Run run, List<Blocked> byLane, long now) {
+        long silentAtNs = 0;
+        for (Watch watch : run.watches) {
+            Slot slot = Objects.requireNonNull(catalog.slot(watch.slot));
+            if (!fence.isPast(slot)) {
+                if (watch.silentAtNs == NEVER) {
+                    begin(fence, slot, watch, byLane.get(slot.lane().ordinal()), now);
+                }
+                if (now >= watch.queryAtNs) {
+                    query(fence, slot, watch, now);
+                }
+                checkAtNs = Math.min(checkAtNs, watch.queryAtNs);
+                silentAtNs = Math.max(silentAtNs, watch.silentAtNs);
+            }
+        }
+        return silentAtNs;
+    }
+
     private void begin(Fence fence, Slot slot, Watch watch, Blocked blocked, long now) {
         if (blocked.below() >= fence.version()) {
             watch.silentAtNs = now + LEASE_WAIT_NS + quietWaitNs(fence);
             watch.queryAtNs = now;
             watch.retryNs = FIRST_RETRY_NS;
-        } else if (watch.asked.isEmpty()
-                && blocked.afterRestartBelow() >= fence.version()
-                && brokers.wordOutlivesRestart(lastHolder(slot))) {
+        } else if (watch.asked.isEmpty() && mayTakeWord(fence, slot, blocked)) {
             watch.queryAtNs = now;
         }
     }
 
-    private static String lastHolder(Slot slot) {
-        return slot.broker().isEmpty() ? slot.deposed() : slot.broker();
-    }
-
-    /** Whether all who held the slot before the fence have been through a barrier of their own. */
-    private static boolean isPast(Slot slot, Fence fence) {
-        return slot.deposed().isEmpty() && (slot.broker().isEmpty() || slot.epoch() > fence.version());
+    /** Whether the slot's broker, should it restart and forget what it said, can get no lease without the fence. */
+    private boolean mayTakeWord(Fence fence, Slot slot, Blocked blocked) {
+        return blocked.below() >= fence.version()
+                || (blocked.afterRestartBelow() >= fence.version() && brokers.wordOutlivesRestart(slot.lastHolder()));
     }
 
     private void query(Fence fence, Slot slot, Watch watch, long now) {
-        watch.asked = lastHolder(slot);
+        watch.asked = slot.lastHolder();
         watch.queryAtNs = now + watch.retryNs < watch.silentAtNs ? now + watch.retryNs : NEVER;
         watch.retryNs = Math.min(watch.retryNs * 3 / 2, LONGEST_RETRY_NS);
         Link broker = mesh.link(watch.asked, Role.BROKER);

@@ -34,7 +34,7 @@ final class Calls {
     private static final long OFFER_AGAIN_NS = 200 * Timing.MS;
     private static final long CHECK_INTERVAL_NS = 20 * Timing.MS;
     private static final long READ_TIMEOUT_NS = 2 * Timing.SECOND;
-    static final long WRITE_TIMEOUT_NS = Preflight.MAX_HOLD_NS + 2 * Timing.SECOND;
+    static final long WRITE_TIMEOUT_NS = 4500 * Timing.MS; // a hand-off may have to depose a broker first
 
     private final Env env;
     private final RegistryState state;
@@ -224,7 +224,7 @@ final class Calls {
                     waiting.call,
                     now,
                     Problem.BARRIER_PENDING,
-                    "the floor has changed, but too few cells have confirmed the hand-off"));
+                    "the floor has changed, but too few cells or brokers have confirmed the hand-off"));
             unapplied.values().stream().filter(call -> now >= call.offerAtNs).forEach(this::offer);
         }
         return checkAtNs;

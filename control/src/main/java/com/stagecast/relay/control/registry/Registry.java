@@ -46,7 +46,6 @@ public final class Registry implements Machine, Operations {
     private final Voters voters;
     private final Barrier barrier;
     private final BrokerWatch brokers;
-    private final Preflight preflight;
     private final Turnstile turnstile;
     private final Warden warden;
     private final CellSurvey survey;
@@ -68,8 +67,7 @@ public final class Registry implements Machine, Operations {
         voters = new Voters(env, state);
         brokers = new BrokerWatch(env, mesh);
         barrier = new Barrier(env, mesh, state, voters, brokers, proposer);
-        preflight = new Preflight(env, mesh.catalog(), brokers, proposer);
-        warden = new Warden(mesh.catalog(), brokers, preflight, voters, proposer);
+        warden = new Warden(mesh.catalog(), brokers, voters, proposer);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
         calls = new Calls(env, state, voters, survey, this::offer);
@@ -134,7 +132,7 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         if (leading) {
-            next = Math.min(next, Math.min(leases.onTick(now), preflight.onTick(now)));
+            next = Math.min(next, leases.onTick(now));
             next = Math.min(next, Math.min(barrier.onTick(now), tend(now)));
         }
         return Math.min(next, proposer.onTick(now));
@@ -155,7 +153,6 @@ public final class Registry implements Machine, Operations {
             leading = log.isLeader();
             leader = named;
             barrier.reset();
-            preflight.reset();
             turnstile.reset();
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);
@@ -198,7 +195,7 @@ public final class Registry implements Machine, Operations {
         if (command instanceof Command.Call call && call.write().withdraws()) {
             turnstile.admit(command, judgedAtVersion);
         } else {
-            preflight.admit(command);
+            proposer.propose(Command.forLog(command));
         }
     }
 
@@ -219,10 +216,10 @@ public final class Registry implements Machine, Operations {
             case FenceMessage.Ack ack
             when from.role() == Role.BROKER -> {
                 brokers.onAnswer(from, ack);
-                preflight.wake();
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);
             }
+            case FenceMessage.Promise promise when from.role() == Role.BROKER -> barrier.onPromise(from, promise);
             default -> throw new MalformedException("not a fence message for the registry");
         }
     }
@@ -244,7 +241,6 @@ public final class Registry implements Machine, Operations {
         public void onApplied() {
             calls.onProgress();
             barrier.wake();
-            preflight.wake();
             env.counters().get("rooms").set(catalog().rooms().size());
             env.counters().get("barriers_pending").set(state.fences().all().size());
             env.counters()

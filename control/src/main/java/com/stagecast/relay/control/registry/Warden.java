@@ -24,15 +24,13 @@ final class Warden {
 
     private final Catalog catalog;
     private final BrokerWatch brokers;
-    private final Preflight preflight;
     private final Voters voters;
     private final Proposer proposer;
     private final Map<Integer, String> lastRegions = new HashMap<>();
 
-    Warden(Catalog catalog, BrokerWatch brokers, Preflight preflight, Voters voters, Proposer proposer) {
+    Warden(Catalog catalog, BrokerWatch brokers, Voters voters, Proposer proposer) {
         this.catalog = catalog;
         this.brokers = brokers;
-        this.preflight = preflight;
         this.voters = voters;
         this.proposer = proposer;
     }
@@ -64,9 +62,7 @@ final class Warden {
         boolean otherLaneCarries = catalog.slots().stream()
                 .anyMatch(other -> other.lane() != slot.lane() && brokers.isAnswering(other.broker()));
         boolean replaceable = successor(slot, STEADY_NS).isPresent();
-        return otherLaneCarries
-                ? replaceable || silentNs >= PATIENCE_NS || preflight.isWaitingFor(slot.broker())
-                : replaceable && silentNs >= PATIENCE_NS;
+        return otherLaneCarries ? replaceable || silentNs >= PATIENCE_NS : replaceable && silentNs >= PATIENCE_NS;
     }
 
     /** A planned move, off a broker that drains or holds several slots: one at a time, and only when all is well. */

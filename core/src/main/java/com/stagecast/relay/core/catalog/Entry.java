@@ -22,6 +22,11 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case Node node -> node.write(out.u8(1));
             case Cell cell -> cell.write(out.u8(2));
             case Slot slot -> slot.write(out.u8(3));
+            case Room room
+            when room.notice().isGiven() ->
+                room.write(out.u8(20)
+                        .varint(room.notice().fence())
+                        .varint(room.notice().opensAfterNs()));
             case Room room -> room.write(out.u8(4));
             case RemovedParticipant removed -> removed.write(out.u8(5));
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
@@ -36,6 +41,10 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 4 -> Room.read(in);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());
+            case 20 -> {
+                Notice notice = new Notice(in.varint(), in.varint());
+                yield Room.read(in).with(notice);
+            }
             default -> throw new MalformedException("unknown kind of catalog entry");
         };
     }

@@ -11,9 +11,15 @@ import java.util.List;
  * @param id the catalog version that created it, which tells it from earlier rooms of the same name
  * @param cells where its listeners may sit, or empty to let the relay choose
  * @param fastHandoff whether a new speaker starts without waiting for the last one's frames to expire
+ * @param notice {@link Notice#NONE}, unless the floor is pending and its last holder may still be heard
  */
-public record Room(long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor)
+public record Room(
+        long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor, Notice notice)
         implements Entry {
+
+    public Room(long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor) {
+        this(id, name, cells, slotA, slotB, fastHandoff, floor, Notice.NONE);
+    }
 
     public int slot(Lane lane) {
         return lane == Lane.A ? slotA : slotB;
@@ -23,8 +29,13 @@ public record Room(long id, String name, List<String> cells, int slotA, int slot
         return cells.isEmpty() || cells.contains(cell);
     }
 
+    /** With another floor, and no notice. */
     public Room with(Floor newFloor) {
         return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor);
+    }
+
+    public Room with(Notice newNotice) {
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice);
     }
 
     void write(Writer out) {

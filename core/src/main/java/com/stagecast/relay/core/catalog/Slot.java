@@ -12,6 +12,11 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param deposed the last holder while it may still be heard, or empty once the barrier has passed
  */
 public record Slot(int id, Lane lane, String broker, long epoch, String deposed) implements Entry {
+    /** Who may be forwarding for it, or empty. */
+    public String lastHolder() {
+        return broker.isEmpty() ? deposed : broker;
+    }
+
     void write(Writer out) {
         out.varint(id).choice(lane).text(broker).varint(epoch).text(deposed);
     }

@@ -33,6 +33,22 @@ public sealed interface FenceMessage {
      */
     record Ack(long room, long version, long quietNs, boolean outlivesRestart) implements FenceMessage {}
 
+    /**
+     * The registry asks a broker for a deadline on the voices that a notice ends. The first that it gets fixes one.
+     *
+     * @param asker names one leader's run of one barrier
+     * @param untilNs 0, or a later deadline on the broker's clock
+     */
+    record Close(long room, long version, long asker, long untilNs) implements FenceMessage {}
+
+    /**
+     * Nothing that the notice ends can be played through this broker after {@code leftNs}, unless this asker allows it.
+     *
+     * @param clockNs the broker's clock
+     * @param talkingOn whether the speaker has use for a later deadline
+     */
+    record Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn) implements FenceMessage {}
+
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
         out.clear().choice(Topic.FENCE);
@@ -43,6 +59,10 @@ public sealed interface FenceMessage {
             case Query(long room, long version) -> out.u8(4).varint(room).varint(version);
             case Ack(long room, long version, long quietNs, boolean outlivesRestart) ->
                 out.u8(5).varint(room).varint(version).varint(quietNs).bool(outlivesRestart);
+            case Close(long room, long version, long asker, long untilNs) ->
+                out.u8(6).varint(room).varint(version).u64(asker).u64(untilNs);
+            case Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn) ->
+                out.u8(7).varint(version).u64(asker).u64(clockNs).varint(leftNs).bool(talkingOn);
         };
     }
 
@@ -53,6 +73,8 @@ public sealed interface FenceMessage {
             case 3 -> new Progress(in.text(), in.varint());
             case 4 -> new Query(in.varint(), in.varint());
             case 5 -> new Ack(in.varint(), in.varint(), in.varint(), in.remaining() > 0 && in.bool());
+            case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
+            case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool());
             default -> throw new MalformedException("unknown fence message");
         };
     }

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -104,7 +105,7 @@ final class SocketListeners {
             for (Audio audio : batch) {
                 if (audio.frame().isTooOld(env.nowNs())) {
                     tooOld.increment();
-                } else {
+                } else if (!audio.frame().hasExpired(env.nowNs())) {
                     channel.write(new BinaryWebSocketFrame(audio.message().retainedDuplicate()), channel.voidPromise());
                     delivered.increment();
                 }
@@ -116,7 +117,9 @@ final class SocketListeners {
     private record Audio(Frame frame, ByteBuf message) {
         static Audio of(Frame frame, ByteBufAllocator allocator) {
             ByteBuf message = allocator.directBuffer();
-            message.writeLong(frame.grant()).writeLong(frame.sequence()).writeLong(frame.captureNs() / 1000);
+            // A browser knows only the rule of 400 ms, so a frame that was cut short is dated that much earlier.
+            long datedNs = frame.expiresNs() - Timing.MAX_AGE_NS;
+            message.writeLong(frame.grant()).writeLong(frame.sequence()).writeLong(datedNs / 1000);
             return new Audio(frame, message.writeInt(frame.durationUs()).writeBytes(frame.payload()));
         }
     }

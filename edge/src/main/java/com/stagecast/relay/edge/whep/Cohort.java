@@ -89,7 +89,7 @@ final class Cohort {
     /** Frames are numbered only as they go out, so that a mark never covers one that this server might not send. */
     private void numberWaiting() {
         for (Frame frame = waiting.poll(); frame != null; frame = waiting.poll()) {
-            if (timeline.isBefore(frame) && !frame.isTooOld(env.nowNs())) {
+            if (timeline.isBefore(frame) && !frame.hasExpired(env.nowNs() + ON_ITS_WAY_OUT_NS)) {
                 timeline = timeline.then(frame);
                 packets.add(new Packet(frame, numbering.take(timeline.step()), timeline));
             }
@@ -98,7 +98,7 @@ final class Cohort {
 
     /** A stock player cannot tell a frame's age, so it is checked again before each send. */
     private void send(Track track, Packet packet) {
-        if (packet.frame().isTooOld(env.nowNs() + ON_ITS_WAY_OUT_NS)) {
+        if (packet.frame().hasExpired(env.nowNs() + ON_ITS_WAY_OUT_NS)) {
             tooOld.increment();
         } else {
             boolean sent = track.send(

@@ -25,7 +25,7 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 
 /**
  * Takes speakers' frames and sends one copy to each cell that wants them. This is where the floor is enforced: a frame
- * is admitted only from the speaker that the catalog names, only while this broker holds the room's slot, and only
+ * is admitted only from the speaker whose turn it is, only while this broker holds the room's slot, and only
  * under a {@link Lease}, which bounds how stale that catalog can be.
  */
 public final class Broker implements Machine {
@@ -35,6 +35,7 @@ public final class Broker implements Machine {
     private final Node self;
     private final Mesh mesh;
     private final Lease lease;
+    private final Airtime airtime;
     private final Witness witness;
     private final Publisher bridges;
     private final Speakers speakers;
@@ -46,9 +47,10 @@ public final class Broker implements Machine {
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
         lease = new Lease(env, mesh, self.lane());
-        witness = new Witness(env, mesh.catalog());
+        airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
+        witness = new Witness(env, mesh.catalog(), airtime);
         bridges = new Publisher(env, mesh.catalog(), LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
-        speakers = new Speakers(context, mesh, this::admit);
+        speakers = new Speakers(context, mesh, airtime, this::admit);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
         mesh.on(Topic.STREAM, bridges::onMessage);
@@ -77,12 +79,15 @@ public final class Broker implements Machine {
     private boolean admit(long roomId, String speaker, FrameBuffer frame) {
         long now = env.nowNs();
         Room room = mesh.catalog().room(roomId);
-        if (room == null || !room.floor().isHeldBy(speaker) || room.floor().grant() != frame.grant()) {
+        if (room == null) {
             return refuse("fenced");
         }
         Slot slot = mesh.catalog().slot(room.slot(self.lane()));
         if (slot == null || !holds(slot)) {
             return refuse("not_our_slot");
+        }
+        if (!airtime.admit(room, slot, speaker, frame)) {
+            return refuse("fenced");
         }
         if (!lease.isHeld(now)) {
             return refuse("no_lease");
@@ -90,7 +95,7 @@ public final class Broker implements Machine {
         if (frame.isTooOld(now)) {
             return refuse("too_old");
         }
-        witness.onAdmitted(roomId, frame.captureNs());
+        witness.onAdmitted(roomId, frame);
         admitted.increment();
         bridges.publish(roomId, frame.via(self.lane(), slot.epoch()));
         return true;
@@ -120,6 +125,11 @@ public final class Broker implements Machine {
             when from.role() == Role.REGISTRY -> {
                 mesh.feed().onClaim(from, query.version());
                 witness.onQuery(from, query);
+            }
+            case FenceMessage.Close close
+            when from.role() == Role.REGISTRY -> {
+                mesh.feed().onClaim(from, close.version());
+                witness.onClose(from, close);
             }
             default -> throw new MalformedException("not a message for a broker");
         }

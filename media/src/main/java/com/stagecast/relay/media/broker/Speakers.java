@@ -56,12 +56,14 @@ final class Speakers implements Guests {
     private final NodeContext context;
     private final Env env;
     private final Catalog catalog;
+    private final Airtime airtime;
     private final Gate gate;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
     private final FrameBuffer frame = new FrameBuffer();
     private final Reminders reminders = new Reminders(each -> inform(each, each.session.peer()));
+    private final LongConsumer onTurn = this::inform;
     private int checking;
     private long sweepAtNs;
 
@@ -70,10 +72,11 @@ final class Speakers implements Guests {
         boolean admit(long room, String speaker, FrameBuffer frame);
     }
 
-    Speakers(NodeContext context, Mesh mesh, Gate gate) {
+    Speakers(NodeContext context, Mesh mesh, Airtime airtime, Gate gate) {
         this.context = context;
         this.env = context.env();
         this.catalog = mesh.catalog();
+        this.airtime = airtime;
         this.gate = gate;
         mesh.feed().watch(this::onChange);
     }
@@ -148,7 +151,8 @@ final class Speakers implements Guests {
             byRoom.values().removeIf(room -> room.values().removeIf(this::isUnused) && room.isEmpty());
             env.counters().get("speakers").set(bySession.size());
         }
-        return Math.min(sweepAtNs, reminders.onTick(now));
+        long opensAtNs = airtime.onTick(onTurn);
+        return Math.min(Math.min(sweepAtNs, opensAtNs), reminders.onTick(now));
     }
 
     /** Names each room whose floor holder is connected here. */
@@ -156,8 +160,7 @@ final class Speakers implements Guests {
         long now = env.nowNs();
         byRoom.forEach((id, microphones) -> {
             Room room = catalog.room(id);
-            Microphone holder =
-                    room == null ? null : microphones.get(room.floor().speaker());
+            Microphone holder = room == null ? null : microphones.get(airtime.speakerOf(room));
             if (holder != null && holder.isAttended(now)) {
                 present.accept(id);
             }
@@ -256,10 +259,11 @@ final class Speakers implements Guests {
             end(connection, to, room == null ? Reason.ROOM_ENDED : Reason.REMOVED);
             return;
         }
+        Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),
-                catalog.version(),
-                room.floor().isHeldBy(microphone.speaker) ? room.floor().grant() : 0,
+                standing.version(),
+                standing.grant(),
                 microphone.isLive(connection) ? microphone.base() : 0,
                 microphone.highest(),
                 brokerOf(room, Lane.A),

@@ -1,9 +1,11 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -11,43 +13,47 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A broker's part in the barrier: it confirms fences to the registry, and says how old the last frame before is. */
+/** A broker's part in the barrier: it confirms fences to the registry, and says when its last frame expires. */
 final class Witness {
     private static final long REMEMBER_NS = 2 * Timing.MAX_AGE_NS;
     private static final int MAX_WAITING = 4096;
 
     private final Env env;
     private final Catalog catalog;
+    private final Airtime airtime;
     private final long startedNs;
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
     private final Writer out = new Writer();
     private long forgetAtNs;
 
-    private record Waiting(Link asker, FenceMessage.Query query) {}
+    private record Waiting(long version, Runnable answer) {}
 
-    Witness(Env env, Catalog catalog) {
+    Witness(Env env, Catalog catalog, Airtime airtime) {
+        this.airtime = airtime;
         this.env = env;
         this.catalog = catalog;
         startedNs = env.nowNs();
     }
 
-    void onAdmitted(long room, long captureNs) {
+    /** A frame that was cut short counts as one that was captured that much earlier. */
+    void onAdmitted(long room, FrameHead frame) {
+        long captureNs = frame.expiresNs() - Timing.MAX_AGE_NS;
         lastCaptureByRoom.put(room, Math.max(captureNs, lastCaptureByRoom.get(room)));
     }
 
     void onQuery(Link from, FenceMessage.Query query) {
-        if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(from, query));
-        } else {
-            env.counters().dropped("too_many_queries").increment();
-        }
+        await(query.version(), () -> confirm(from, query));
+    }
+
+    void onClose(Link from, FenceMessage.Close close) {
+        await(close.version(), () -> promise(from, close));
     }
 
     void onTick() {
         long now = env.nowNs();
         if (!waiting.isEmpty()) {
-            waiting.removeIf(each -> answer(each, now));
+            waiting.removeIf(this::answer);
         }
         if (now >= forgetAtNs) {
             forgetAtNs = now + REMEMBER_NS;
@@ -55,17 +61,46 @@ final class Witness {
         }
     }
 
-    private boolean answer(Waiting asked, long now) {
-        FenceMessage.Query query = asked.query();
-        if (catalog.version() < query.version()) {
+    private void await(long version, Runnable answer) {
+        if (waiting.size() < MAX_WAITING) {
+            waiting.add(new Waiting(version, answer));
+        } else {
+            env.counters().dropped("too_many_queries").increment();
+        }
+    }
+
+    private boolean answer(Waiting asked) {
+        if (catalog.version() < asked.version()) {
             return false;
         }
+        asked.answer().run();
+        return true;
+    }
+
+    private void confirm(Link asker, FenceMessage.Query query) {
         long lastNs = query.room() == 0
                 ? lastCaptureByRoom.values().longStream().max().orElse(0)
                 : lastCaptureByRoom.get(query.room());
-        // This broker's previous run may have admitted frames right up to this one's start.
-        long quietNs = Math.min(now - Math.max(lastNs, startedNs), REMEMBER_NS);
-        asked.asker().send(new FenceMessage.Ack(query.room(), query.version(), quietNs, true).write(out));
-        return true;
+        long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
+        asker.send(new FenceMessage.Ack(query.room(), query.version(), quietNs, true).write(out));
+    }
+
+    /** The first deadline is the earliest that can be kept: when the frames that are already out expire. */
+    private void promise(Link asker, FenceMessage.Close close) {
+        long now = env.nowNs();
+        Room room = catalog.room(close.room());
+        long silentAtNs = room != null && room.fastHandoff()
+                ? airtime.close(close, now)
+                : airtime.close(close, orStart(lastCaptureByRoom.get(close.room())) + Timing.MAX_AGE_NS)
+                        + Timing.CLOCK_MARGIN_NS;
+        long leftNs = Math.max(0, silentAtNs - now);
+        asker.send(
+                new FenceMessage.Promise(close.version(), close.asker(), now, leftNs, airtime.isTalkingOn(close.room()))
+                        .write(out));
+    }
+
+    /** This broker's previous run may have admitted frames right up to this one's start. */
+    private long orStart(long lastCaptureNs) {
+        return Math.max(lastCaptureNs, startedNs);
     }
 }

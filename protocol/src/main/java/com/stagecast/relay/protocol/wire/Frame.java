@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.time.PeerClock;
  * @param startsTake whether the sequence jumped here, so that nothing before it is missing
  * @param mediaUs where the audio starts on the take's own timeline, silences included
  * @param captureNs the earliest moment at which it can have been captured, on this machine's monotonic clock
+ * @param lifeUs for how long after that it may be played: 400 ms, or less if its speaker is about to lose the floor
  * @param lane the lane that carried this copy
  * @param brokerEpoch the epoch under which that lane's broker held its slot; 0 before a broker has admitted it
  */
@@ -20,6 +21,7 @@ public record Frame(
         long mediaUs,
         int durationUs,
         long captureNs,
+        int lifeUs,
         Lane lane,
         long brokerEpoch,
         byte[] payload)
@@ -33,6 +35,22 @@ public record Frame(
 
     /** Keeps sequences exact in languages whose numbers are doubles. */
     public static final long MAX_SEQUENCE = 1L << 53;
+
+    public static final int FULL_LIFE_US = (int) (Timing.MAX_AGE_NS / 1000);
+
+    /** A frame with its full life. */
+    public Frame(
+            long grant,
+            long sequence,
+            boolean startsTake,
+            long mediaUs,
+            int durationUs,
+            long captureNs,
+            Lane lane,
+            long brokerEpoch,
+            byte[] payload) {
+        this(grant, sequence, startsTake, mediaUs, durationUs, captureNs, FULL_LIFE_US, lane, brokerEpoch, payload);
+    }
 
     /** Refuses, by name, a packet that no frame can carry. Nothing is ever cut to fit. */
     public static void checkFits(byte[] payload, int durationUs) {
@@ -48,7 +66,8 @@ public record Frame(
 
     /** This frame as a broker passes it on. */
     public Frame via(Lane brokerLane, long epoch) {
-        return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, brokerLane, epoch, payload);
+        return new Frame(
+                grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, brokerLane, epoch, payload);
     }
 
     public void write(Writer out) {

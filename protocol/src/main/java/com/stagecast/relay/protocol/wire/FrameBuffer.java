@@ -10,6 +10,7 @@ import java.util.Arrays;
 public final class FrameBuffer implements FrameHead {
     private static final int LANE_B = 1;
     private static final int STARTS_TAKE = 2;
+    private static final int CUT_SHORT = 4;
     private static final byte[] EMPTY = {};
 
     private long grant;
@@ -18,6 +19,7 @@ public final class FrameBuffer implements FrameHead {
     private long mediaUs;
     private int durationUs;
     private long captureNs;
+    private int lifeUs;
     private Lane lane = Lane.A;
     private long brokerEpoch;
     private byte[] payload = EMPTY;
@@ -34,6 +36,7 @@ public final class FrameBuffer implements FrameHead {
         durationUs = in.count();
         captureNs = sender.earliestLocalNs(in.varint(), nowNs);
         brokerEpoch = in.varint();
+        lifeUs = (flags & CUT_SHORT) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
         int length = in.count();
         if (length > Frame.MAX_PAYLOAD_BYTES || durationUs > Frame.MAX_DURATION_US) {
             throw new MalformedException("a frame is too large or too long");
@@ -54,6 +57,13 @@ public final class FrameBuffer implements FrameHead {
         lane = brokerLane;
         brokerEpoch = epoch;
         return this;
+    }
+
+    /** Shortens its life, if need be, so that it is played nowhere from that moment. */
+    public void expireBy(long deadlineNs) {
+        if (deadlineNs < expiresNs()) {
+            lifeUs = (int) (Math.max(0, deadlineNs - captureNs) / 1000);
+        }
     }
 
     public void write(Writer out) {
@@ -99,6 +109,11 @@ public final class FrameBuffer implements FrameHead {
     }
 
     @Override
+    public int lifeUs() {
+        return lifeUs;
+    }
+
+    @Override
     public Lane lane() {
         return lane;
     }
@@ -115,17 +130,21 @@ public final class FrameBuffer implements FrameHead {
     }
 
     static Writer writeHead(FrameHead head, Writer out) {
-        return out.u8((head.lane() == Lane.B ? LANE_B : 0) | (head.startsTake() ? STARTS_TAKE : 0))
+        boolean cutShort = head.lifeUs() < Frame.FULL_LIFE_US;
+        out.u8((head.lane() == Lane.B ? LANE_B : 0)
+                        | (head.startsTake() ? STARTS_TAKE : 0)
+                        | (cutShort ? CUT_SHORT : 0))
                 .varint(head.grant())
                 .varint(head.sequence())
                 .varint(head.mediaUs())
                 .varint(head.durationUs())
                 .varint(Math.max(0, head.captureNs() / 1000))
                 .varint(head.brokerEpoch());
+        return cutShort ? out.varint(head.lifeUs()) : out;
     }
 
     private Frame withPayload(byte[] bytes) {
-        return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, lane, brokerEpoch, bytes);
+        return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, lane, brokerEpoch, bytes);
     }
 
     private FrameBuffer setHead(FrameHead head) {
@@ -135,6 +154,7 @@ public final class FrameBuffer implements FrameHead {
         mediaUs = head.mediaUs();
         durationUs = head.durationUs();
         captureNs = head.captureNs();
+        lifeUs = head.lifeUs();
         return via(head.lane(), head.brokerEpoch());
     }
 

@@ -14,6 +14,8 @@ public sealed interface FrameHead permits Frame, FrameBuffer {
 
     long captureNs();
 
+    int lifeUs();
+
     Lane lane();
 
     long brokerEpoch();
@@ -23,6 +25,17 @@ public sealed interface FrameHead permits Frame, FrameBuffer {
         return grant() > otherGrant || (grant() == otherGrant && sequence() > otherSequence);
     }
 
+    /** From this moment it must not be played. */
+    default long expiresNs() {
+        return captureNs() + lifeUs() * 1000L;
+    }
+
+    /** The test for playing. A frame that a hand-off has cut short expires although its path is sound. */
+    default boolean hasExpired(long nowNs) {
+        return nowNs >= expiresNs();
+    }
+
+    /** The test for passing it on, and for judging the path that it came by. */
     default boolean isTooOld(long nowNs) {
         return nowNs - captureNs() >= Timing.MAX_AGE_NS;
     }

@@ -151,6 +151,8 @@ final class Gate {
         } else if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
             late++;
             return null;
+        } else if (frame.hasExpired(nowNs + HAND_OVER_NS)) {
+            return null; // its speaker's turn is over
         }
         if (last != null && last.grant() == frame.grant() && !frame.startsTake()) {
             long skipped = frame.sequence() - last.sequence() - 1;

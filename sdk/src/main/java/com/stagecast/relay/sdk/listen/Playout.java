@@ -9,7 +9,7 @@ import com.stagecast.relay.protocol.wire.Timing;
  *
  * <p>A frame that comes after its turn is not thrown away: the wait is concealed once, and the schedule slips, which is
  * how the buffer grows. It shrinks again in the speaker's pauses, and by playing up to 2% fast. No frame is ever due
- * 400 ms or more after its capture.
+ * once it has expired, which is 400 ms after its capture at the latest.
  */
 public final class Playout {
     /** Returned for a frame that can no longer start in time. */
@@ -74,7 +74,7 @@ public final class Playout {
         frames++;
         offsetNs = Math.min(offsetNs, frame.captureNs() + Timing.MAX_AGE_NS - Timing.MS - mediaNs);
         long dueNs = mediaNs + offsetNs;
-        if (dueNs < nowNs) {
+        if (dueNs < nowNs || frame.hasExpired(dueNs)) {
             concealedNs += durationNs;
             return MISSED;
         }

@@ -62,7 +62,24 @@ final class Stage {
     private final Map<Address, String> nodeNames = new HashMap<>();
     private Set<String> island = Set.of();
     private String starved = "nobody";
+    private Harm harm = Harm.NONE;
     private int calls;
+
+    /** What befalls each datagram, besides the cuts and delays that have names below. */
+    interface Harm {
+        long LOST = -1;
+        Harm NONE = (_, _, _) -> 0;
+
+        long delayNs(String from, String to, int bytes);
+
+        /** Cuts those whose names start one way from those whose names start the other. */
+        static Harm between(String these, String those) {
+            return (from, to, _) ->
+                    (from.startsWith(these) && to.startsWith(those)) || (from.startsWith(those) && to.startsWith(these))
+                            ? LOST
+                            : 0;
+        }
+    }
 
     record Played(long atNs, String listener, String speaker, Frame frame) {}
 
@@ -78,7 +95,10 @@ final class Stage {
             String receiver = nameOf(to);
             boolean tooLong = receiver.equals(starved) && nodeNames.containsKey(from) && datagram.length > SHORT_BYTES;
             if (island.contains(nameOf(from)) == island.contains(receiver) && !deaf.contains(receiver) && !tooLong) {
-                arriveAfterNs.accept(MS / 10 + delaysTo.getOrDefault(receiver, 0L));
+                long extraNs = harm.delayNs(nameOf(from), receiver, datagram.length);
+                if (extraNs != Harm.LOST) {
+                    arriveAfterNs.accept(MS / 10 + extraNs + delaysTo.getOrDefault(receiver, 0L));
+                }
             }
         });
         cluster.ok(new Write.CreateRoom(ROOM, List.of(), handoff, ""));
@@ -111,6 +131,10 @@ final class Stage {
                 ListenerOptions.DEFAULT.preferring(cell),
                 frame -> played.add(
                         new Played(world.nowNs(), name, new String(frame.payload(), StandardCharsets.UTF_8), frame))));
+    }
+
+    void harm(Harm newHarm) {
+        harm = newHarm;
     }
 
     void hush(String speaker) {
@@ -230,10 +254,18 @@ final class Stage {
     }
 
     long longestGapNs(String listener) {
+        return longestGapNs(listener, 0);
+    }
+
+    /** Of those that ended after the given time, or have yet to. */
+    long longestGapNs(String listener, long sinceNs) {
         List<Played> heard = heardBy(listener);
         long longest = world.nowNs() - heard.getLast().atNs();
         for (int i = 1; i < heard.size(); i++) {
-            longest = Math.max(longest, heard.get(i).atNs() - heard.get(i - 1).atNs());
+            if (heard.get(i).atNs() > sinceNs) {
+                longest =
+                        Math.max(longest, heard.get(i).atNs() - heard.get(i - 1).atNs());
+            }
         }
         return longest;
     }

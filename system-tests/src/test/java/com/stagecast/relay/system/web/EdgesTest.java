@@ -12,6 +12,7 @@ import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
@@ -30,11 +31,17 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -186,8 +193,56 @@ class EdgesTest {
         }
     }
 
+    @Test
+    void datesAHoldersLastFramesSoThatABrowserDropsThemOnceTheNextIsHeard() throws Exception {
+        String admin = token("test", "", Access.ADMIN);
+        Dates dates = new Dates();
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
+            api.call(new Write.CreateRoom("duet"));
+            api.call(new Write.GrantFloor("duet", "ana"));
+            WebSocket socket = HTTP.newWebSocketBuilder()
+                    .buildAsync(URI.create(edge("/v1/listen").replaceFirst("http", "ws")), dates)
+                    .join();
+            socket.sendText(token("browser", "duet", Access.LISTENER), true).join();
+            try (Speaker ana = speak(dir.relayUrl(), "ana", "duet");
+                    Speaker ben = speak(dir.relayUrl(), "ben", "duet")) {
+                Callable<Integer> speakersHeard = () -> {
+                    List.of(ana, ben).forEach(speaker -> speaker.send(new byte[] {42}, 20_000));
+                    socket.sendText("0", true).join();
+                    return dates.latestNsByGrant.size();
+                };
+                await(() -> speakersHeard.call() == 1);
+                var handOff = CompletableFuture.runAsync(() -> api.call(new Write.GrantFloor("duet", "ben")));
+                await(() -> speakersHeard.call() == 2 && handOff.isDone());
+            } finally {
+                socket.abort();
+            }
+        }
+
+        assertThat(dates.latestNsByGrant.firstEntry().getValue() + Timing.MAX_AGE_NS)
+                .isLessThan(dates.newSpeakerNs);
+    }
+
+    /** The nodes run in this process, so their clock is the test's. */
+    private static final class Dates implements WebSocket.Listener {
+        final NavigableMap<Long, Long> latestNsByGrant = new ConcurrentSkipListMap<>();
+        volatile long newSpeakerNs;
+
+        @Override
+        public CompletionStage<?> onBinary(WebSocket socket, ByteBuffer audio, boolean last) {
+            long grant = audio.getLong(audio.position());
+            newSpeakerNs = latestNsByGrant.containsKey(grant) ? newSpeakerNs : System.nanoTime();
+            latestNsByGrant.merge(grant, audio.getLong(audio.position() + 16) * 1000, Math::max);
+            return WebSocket.Listener.super.onBinary(socket, audio, last);
+        }
+    }
+
+    private static Speaker speak(String url, String name, String room) throws IOException {
+        return Speaker.connect(url, token(name, room, Access.SPEAKER), new SpeakerEvents() {});
+    }
+
     private static Speaker speak(String url) throws IOException {
-        return Speaker.connect(url, token("ana", "final", Access.SPEAKER), new SpeakerEvents() {});
+        return speak(url, "ana", "final");
     }
 
     private static Listener listen(String url, List<Frame> heard) throws IOException {

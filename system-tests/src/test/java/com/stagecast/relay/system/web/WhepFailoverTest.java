@@ -11,6 +11,7 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +40,26 @@ class WhepFailoverTest {
         long clockMs = ((long) last.timestamp() - first.timestamp()) / 48;
         assertThat(clockMs - (last.captureNs() - first.captureNs()) / Timing.MS).isBetween(-60L, 60L);
         show.assertSafe();
+    }
+
+    @Test
+    void sendsNothingOfTheLastHolderOnceTheNextCanBePlayedElsewhere() throws Exception {
+        Show show = new Show(1);
+        Conditions slow = new Conditions(0, 0, 200 * Timing.MS, false, false, false, Set.of(), 0, 0);
+        show.cluster.nodes(Role.BRIDGE).forEach(bridge -> show.cluster.fleet().impose(bridge.node(), slow));
+        show.run(1000);
+        int before = show.packets.size();
+
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "ben"));
+        show.run(1000);
+
+        List<Packet> packets = show.packets;
+        int bens = IntStream.range(before, packets.size())
+                .filter(i -> packets.get(i).captureNs() - packets.get(i - 1).captureNs() > 20 * Timing.MS)
+                .findFirst()
+                .orElseThrow();
+        assertThat(packets.get(bens - 1).arrivalNs())
+                .isLessThan(packets.get(bens).captureNs());
     }
 
     @ParameterizedTest

@@ -27,6 +27,12 @@ public sealed interface Command {
 
     record Call(long nonce, UUID requestId, long atMs, Write<?> write) implements Awaited {}
 
+    /** A call whose grant lets the holder talk on under notice. A plain one, as older logs hold, cuts them at once. */
+    record Announce(Call call) implements Command {}
+
+    /** The brokers have promised that the voice which this notice ends is silent within the given time. */
+    record Schedule(long fence, long afterNs) implements Command {}
+
     /** The first catalog. */
     record Seed(List<Entry> entries) implements Command {}
 
@@ -45,6 +51,11 @@ public sealed interface Command {
 
     /** A webhook's receiver has taken the events up to this one. */
     record Delivered(String webhook, long event) implements Command {}
+
+    /** What the leader proposes for a caller's command. */
+    static Command forLog(Command command) {
+        return command instanceof Call call && call.write() instanceof Write.GrantFloor ? new Announce(call) : command;
+    }
 
     static byte[] toLogEntry(List<Command> commands) {
         return new Writer().u8(FORMAT).list(commands, Command::write).toBytes();
@@ -70,6 +81,8 @@ public sealed interface Command {
                 out.u8(2).u64(nonce).u64(id.getMostSignificantBits()).u64(id.getLeastSignificantBits());
                 WriteFormat.write(out.varint(atMs), write);
             }
+            case Announce(Call call) -> write(out.u8(20), call);
+            case Schedule(long fence, long afterNs) -> out.u8(21).varint(fence).varint(afterNs);
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Pass(long fence) -> out.u8(4).varint(fence);
             case Depose(int slot, long epoch) -> out.u8(5).varint(slot).varint(epoch);
@@ -85,7 +98,7 @@ public sealed interface Command {
     static Command read(Reader in) {
         return switch (in.u8()) {
             case 1 -> new Mark(in.u64());
-            case 2 -> new Call(in.u64(), new UUID(in.u64(), in.u64()), in.varint(), WriteFormat.read(in));
+            case 2 -> readCall(in);
             case 3 -> new Seed(in.list(Entry::read));
             case 4 -> new Pass(in.varint());
             case 5 -> new Depose(in.count(), in.varint());
@@ -93,7 +106,18 @@ public sealed interface Command {
             case 7 -> new Enlist(in.text());
             case 8 -> new Retire(in.choice(Lane.values()), in.varint());
             case 9 -> new Delivered(in.text(), in.varint());
+            case 20 -> {
+                if (in.u8() != 2) {
+                    throw new MalformedException("only a call can be announced");
+                }
+                yield new Announce(readCall(in));
+            }
+            case 21 -> new Schedule(in.varint(), in.varint());
             default -> throw new MalformedException("unknown registry command");
         };
+    }
+
+    private static Call readCall(Reader in) {
+        return new Call(in.u64(), new UUID(in.u64(), in.u64()), in.varint(), WriteFormat.read(in));
     }
 }

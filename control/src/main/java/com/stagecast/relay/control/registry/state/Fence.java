@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
@@ -16,6 +17,11 @@ import java.util.List;
 public record Fence(long version, long roomId, String room, List<Integer> slots, boolean fast) {
     public boolean isOfRoom() {
         return roomId != 0;
+    }
+
+    /** Whether all who held the slot before this fence have been through a barrier of their own. */
+    public boolean isPast(Slot slot) {
+        return slot.deposed().isEmpty() && (slot.broker().isEmpty() || slot.epoch() > version);
     }
 
     static void write(Writer out, Fence fence) {

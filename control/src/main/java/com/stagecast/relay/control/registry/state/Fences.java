@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,17 @@ public final class Fences {
         return fences == null ? Long.MAX_VALUE : fences.getFirst().version();
     }
 
+    /** Whether a later fence of the same room shuts out all that this one does. */
+    public boolean isOvertaken(Fence fence) {
+        return namesakesOf(fence)
+                .anyMatch(other -> other.roomId() == fence.roomId() && other.version() > fence.version());
+    }
+
+    /** Whether an earlier room of the same name may still be heard. */
+    public boolean followsNamesake(Fence fence) {
+        return namesakesOf(fence).anyMatch(other -> other.roomId() < fence.roomId());
+    }
+
     void add(Fence fence) {
         byVersion.put(fence.version(), fence);
         if (fence.isOfRoom()) {
@@ -41,7 +53,20 @@ public final class Fences {
         }
     }
 
-    void remove(Fence fence) {
+    /** Removes it with those that it has overtaken. */
+    void pass(Fence fence) {
+        namesakesOf(fence)
+                .filter(other -> other.roomId() == fence.roomId() && other.version() < fence.version())
+                .toList()
+                .forEach(this::remove);
+        remove(fence);
+    }
+
+    private Stream<Fence> namesakesOf(Fence fence) {
+        return byRoom.getOrDefault(fence.room(), List.of()).stream();
+    }
+
+    private void remove(Fence fence) {
         byVersion.remove(fence.version());
         byRoom.computeIfPresent(fence.room(), (_, fences) -> {
             fences.remove(fence);

@@ -153,12 +153,9 @@ public final class RegistryState implements ReplicatedState {
     private void apply(Command command) {
         switch (command) {
             case Command.Mark(long nonce) -> observer.onMark(nonce);
-            case Command.Call call -> {
-                observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call)));
-                if (call.write().withdraws()) {
-                    lastWithdrawal = catalog.version();
-                }
-            }
+            case Command.Call call -> answer(call, false);
+            case Command.Announce(Command.Call call) -> answer(call, true);
+            case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Seed(List<Entry> entries) -> {
                 if (catalog.version() == 0) {
                     feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster
@@ -174,12 +171,19 @@ public final class RegistryState implements ReplicatedState {
         }
     }
 
+    private void answer(Command.Call call, boolean announced) {
+        observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call, announced)));
+        if (call.write().withdraws()) {
+            lastWithdrawal = catalog.version();
+        }
+    }
+
     private void pass(long version) {
         Fence fence = fences.at(version);
         if (fence == null) {
             return;
         }
-        fences.remove(fence);
+        fences.pass(fence);
         if (fence.isOfRoom()) {
             rooms.pass(fence);
         } else {
@@ -187,7 +191,7 @@ public final class RegistryState implements ReplicatedState {
         }
     }
 
-    private Result resultOf(Command.Call call) {
+    private Result resultOf(Command.Call call, boolean announced) {
         long atMs = call.atMs();
         try {
             return switch (call.write()) {
@@ -195,8 +199,9 @@ public final class RegistryState implements ReplicatedState {
                 case Write.EndRoom w -> new Result.RoomIs(rooms.end(w.room(), atMs));
                 case Write.AssignCells w -> new Result.RoomIs(rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
-                    new Result.RoomIs(rooms.setFloor(w.room(), w.speaker(), w.expectedGrant(), atMs));
-                case Write.RevokeFloor w -> new Result.RoomIs(rooms.setFloor(w.room(), "", w.expectedGrant(), atMs));
+                    new Result.RoomIs(rooms.setFloor(w.room(), w.speaker(), w.expectedGrant(), announced, atMs));
+                case Write.RevokeFloor w ->
+                    new Result.RoomIs(rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
                 case Write.RemoveParticipant w ->
                     new Result.RoomIs(rooms.removeParticipant(w.room(), w.participant(), atMs));
                 case Write.PutNode w -> change(() -> cluster.putNode(w.node()));

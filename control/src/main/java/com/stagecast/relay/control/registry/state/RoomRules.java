@@ -8,6 +8,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -55,7 +56,7 @@ final class RoomRules {
 
     Room end(String name, long atMs) {
         Room room = require(name);
-        if (!room.floor().pending() && !room.floor().speaker().isEmpty()) {
+        if (room.floor().isHeldBy(room.floor().speaker()) || room.notice().isGiven()) {
             fence(room);
         }
         placement.count(room, -1);
@@ -66,13 +67,14 @@ final class RoomRules {
     Room assign(String name, List<String> cells, long atMs) {
         Room old = require(name);
         requireCells(cells);
-        Room room = new Room(old.id(), name, cells, old.slotA(), old.slotB(), old.fastHandoff(), old.floor());
+        Room room =
+                new Room(old.id(), name, cells, old.slotA(), old.slotB(), old.fastHandoff(), old.floor(), old.notice());
         feed.publish(room);
         return announce(Event.Type.CELLS_ASSIGNED, room, "", atMs);
     }
 
     /** The empty speaker frees the floor. */
-    Room setFloor(String name, String speaker, long expectedGrant, long atMs) {
+    Room setFloor(String name, String speaker, long expectedGrant, boolean announced, long atMs) {
         Room room = require(name);
         Floor floor = room.floor();
         if (expectedGrant != Write.ANY_GRANT && expectedGrant != floor.grant()) {
@@ -81,6 +83,9 @@ final class RoomRules {
         }
         if (floor.speaker().equals(speaker)) {
             return room;
+        }
+        if (announced && (floor.isHeldBy(floor.speaker()) || room.notice().isGiven())) {
+            return giveNotice(room, speaker, atMs);
         }
         // A floor that is free, and not pending, has been through a barrier since anybody last spoke.
         boolean pending = !floor.speaker().isEmpty() || fences.oldestOf(name) != Long.MAX_VALUE;
@@ -104,8 +109,16 @@ final class RoomRules {
     /** Admits whoever has the floor by now, who need not be the speaker that the fence was raised for. */
     void pass(Fence fence) {
         Room room = catalog.room(fence.roomId());
-        if (room != null) {
+        if (room != null && !fences.isOvertaken(fence)) {
             feed.publish(room.with(new Floor(room.floor().grant(), room.floor().speaker(), false)));
+        }
+    }
+
+    void schedule(long version, long afterNs) {
+        Fence fence = fences.at(version);
+        Room room = fence == null ? null : catalog.room(fence.roomId());
+        if (room != null && room.notice().equals(new Notice(version, 0))) {
+            feed.publish(room.with(new Notice(version, afterNs)));
         }
     }
 
@@ -114,9 +127,21 @@ final class RoomRules {
         grant(room, room.floor().speaker(), true, atMs);
     }
 
+    /** Until a notice is scheduled no successor can have spoken, so it serves later grants too. */
+    private Room giveNotice(Room old, String speaker, long atMs) {
+        Notice notice = old.notice();
+        if (!notice.isGiven() || notice.isScheduled()) {
+            fence(old);
+            notice = new Notice(nextVersion(), 0);
+        }
+        Room room = old.with(new Floor(nextVersion(), speaker, true)).with(notice);
+        feed.publish(room);
+        return announce(Event.Type.FLOOR_GRANTED, room, speaker, atMs);
+    }
+
     private Room grant(Room old, String speaker, boolean pending, long atMs) {
-        // Nobody is admitted while the floor is pending, so the fence that is already up serves later grants too.
-        if (pending && !old.floor().pending()) {
+        // Nobody is admitted behind a plain fence, so one that is already up serves later grants too.
+        if (pending && (!old.floor().pending() || old.notice().isGiven())) {
             fence(old);
         }
         Room room = old.with(new Floor(nextVersion(), speaker, pending));

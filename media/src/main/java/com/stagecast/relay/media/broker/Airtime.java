@@ -1,0 +1,232 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Notice;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may be heard in a room. That is the floor's holder, except under a {@link Notice}: then the last holder talks on
+ * until a deadline that this broker promises to the registry, and the successor starts at the time that the notice gives.
+ *
+ * <p>A restart forgets a promise. So only a broker that had a lease when the notice came lets a holder talk on: no
+ * promise is asked for until every new lease carries the notice.
+ */
+final class Airtime {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Env env;
+    private final Catalog catalog;
+    private final Lease lease;
+    private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<String, Floor> heldFloors = new HashMap<>(); // so that a notice need not repeat who is leaving
+    private long openAtNs = NEVER;
+
+    /** The grant that a speaker has, or 0, and the catalog version in which that is the floor. */
+    record Standing(long version, long grant) {}
+
+    /** One speaker's time on the air, in a room under notice. */
+    private static final class Turn {
+        final String speaker;
+        final long grant;
+        boolean open;
+        long opensAtNs = NEVER;
+        long fence = NEVER;
+        long deadlineNs = NEVER;
+        long promisedNs;
+        long offeredNs;
+        long promisedTo;
+        boolean mayExtend;
+
+        Turn(String speaker, long grant) {
+            this.speaker = speaker;
+            this.grant = grant;
+        }
+    }
+
+    Airtime(Env env, Catalog catalog, CatalogFeed feed, Lease lease) {
+        this.env = env;
+        this.catalog = catalog;
+        this.lease = lease;
+        feed.watch(this::onChange);
+    }
+
+    /** Says whether the frame's speaker has the turn, and cuts the frame's life to the turn's deadline. */
+    boolean admit(Room room, Slot slot, String speaker, FrameBuffer frame) {
+        if (!room.notice().isGiven()) {
+            return room.floor().isHeldBy(speaker) && room.floor().grant() == frame.grant();
+        }
+        for (Turn turn : turnsOf(room.id())) {
+            // The registry asks nothing of a broker that got its slot after the fence.
+            if (turn.open && turn.grant == frame.grant() && turn.speaker.equals(speaker) && slot.epoch() < turn.fence) {
+                turn.offeredNs = env.nowNs();
+                if (!room.fastHandoff()) {
+                    frame.expireBy(turn.deadlineNs);
+                }
+                return turn.offeredNs < turn.deadlineNs;
+            }
+        }
+        return false;
+    }
+
+    /** A speaker believes the highest version, so a broker that has yet to open a turn cannot contradict one that has. */
+    Standing standing(Room room, String speaker) {
+        if (!room.notice().isGiven()) {
+            return new Standing(
+                    catalog.version(),
+                    room.floor().isHeldBy(speaker) ? room.floor().grant() : 0);
+        }
+        Turn turn = onAir(room);
+        return turn == null
+                ? new Standing(0, 0)
+                : new Standing(
+                        Math.min(catalog.version(), turn.fence - 1), turn.speaker.equals(speaker) ? turn.grant : 0);
+    }
+
+    /** Whom the room's listeners are waiting to hear. */
+    String speakerOf(Room room) {
+        Turn turn = onAir(room);
+        return turn == null ? room.floor().speaker() : turn.speaker;
+    }
+
+    /**
+     * Gives each turn before the fence a deadline, or moves it as asked.
+     *
+     * @param firstNs the deadline for a turn that has none
+     * @return the latest of their deadlines and {@code firstNs}
+     */
+    long close(FenceMessage.Close close, long firstNs) {
+        long latestNs = firstNs;
+        for (Turn turn : turnsOf(close.room())) {
+            if (turn.fence <= close.version()) {
+                if (turn.deadlineNs == NEVER) {
+                    turn.opensAtNs = NEVER;
+                    turn.deadlineNs = firstNs;
+                    turn.promisedNs = env.nowNs();
+                    turn.promisedTo = close.asker();
+                    turn.mayExtend = true;
+                }
+                // Each asker counts on the deadline moving only at its own word, so with two it never moves.
+                turn.mayExtend &= turn.promisedTo == close.asker();
+                if (turn.mayExtend) {
+                    turn.deadlineNs = Math.max(turn.deadlineNs, close.untilNs());
+                }
+                latestNs = Math.max(latestNs, turn.deadlineNs);
+            }
+        }
+        return latestNs;
+    }
+
+    /** Whether a speaker has gone on sending since being given a deadline. */
+    boolean isTalkingOn(long room) {
+        long recentNs = env.nowNs() - Timing.MAX_AGE_NS;
+        return turnsOf(room).stream()
+                .anyMatch(turn -> turn.mayExtend && turn.offeredNs > Math.max(turn.promisedNs, recentNs));
+    }
+
+    /** Names each room in which a successor's turn has come, and returns when to call again. */
+    long onTick(LongConsumer opened) {
+        long now = env.nowNs();
+        if (now >= openAtNs) {
+            openAtNs = NEVER;
+            byRoom.forEach((room, turns) -> turns.forEach(turn -> {
+                if (now >= turn.opensAtNs) {
+                    turn.open = true;
+                    turn.opensAtNs = NEVER;
+                    opened.accept(room);
+                }
+                openAtNs = Math.min(openAtNs, turn.opensAtNs);
+            }));
+        }
+        return openAtNs;
+    }
+
+    private void onChange(CatalogFeed.Change change) {
+        switch (change.entry()) {
+            case null -> {
+                byRoom.clear(); // the entries that were skipped may have ended any of them
+                heldFloors.clear();
+                catalog.rooms().values().forEach(this::onRoom);
+            }
+            case Room room -> onRoom(room);
+            case RemovedParticipant removed ->
+                byRoom.computeIfPresent(removed.room(), (_, turns) -> {
+                    turns.removeIf(turn -> turn.speaker.equals(removed.participant()));
+                    return turns;
+                });
+            case Entry.Removal(Entry.Removal.Kind kind, String name)
+            when kind == Entry.Removal.Kind.ROOM -> {
+                heldFloors.remove(name);
+                byRoom.keySet().removeIf((long room) -> catalog.room(room) == null);
+            }
+            default -> {}
+        }
+    }
+
+    private void onRoom(Room room) {
+        Floor floor = room.floor();
+        Floor held =
+                floor.isHeldBy(floor.speaker()) ? heldFloors.put(room.name(), floor) : heldFloors.remove(room.name());
+        if (!room.notice().isGiven()) {
+            byRoom.remove(room.id());
+        } else if (room.notice().fence() == catalog.version()) {
+            onNotice(room, held);
+        } else {
+            awaitSuccessor(room);
+        }
+    }
+
+    private void onNotice(Room room, @Nullable Floor held) {
+        if (!lease.isHeld(env.nowNs())) {
+            byRoom.remove(room.id());
+            return;
+        }
+        List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(2));
+        if (held != null) {
+            turns.add(new Turn(held.speaker(), held.grant()));
+            turns.getLast().open = true;
+        }
+        turns.forEach(turn -> turn.fence = Math.min(turn.fence, room.notice().fence()));
+    }
+
+    private void awaitSuccessor(Room room) {
+        long grant = room.floor().grant();
+        if (room.notice().isScheduled() && turnsOf(room.id()).stream().noneMatch(turn -> turn.grant == grant)) {
+            Turn turn = new Turn(room.floor().speaker(), grant);
+            turn.opensAtNs = env.nowNs() + room.notice().opensAfterNs();
+            openAtNs = Math.min(openAtNs, turn.opensAtNs);
+            List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(1));
+            turns.removeIf(old -> !old.open || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);
+            turns.add(turn);
+        }
+    }
+
+    private @Nullable Turn onAir(Room room) {
+        for (Turn turn : turnsOf(room.id()).reversed()) {
+            if (turn.open) {
+                return turn;
+            }
+        }
+        return null;
+    }
+
+    private List<Turn> turnsOf(long room) {
+        return byRoom.getOrDefault(room, List.of());
+    }
+}

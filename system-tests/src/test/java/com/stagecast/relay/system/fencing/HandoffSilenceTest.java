@@ -1,0 +1,173 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.fencing.Stage.FAR;
+import static com.stagecast.relay.system.fencing.Stage.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.system.fencing.Stage.Harm;
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * How long a room is silent when a talking holder is replaced and a broker is lost at some moment of it. For a finer
+ * sweep, and its figures: {@code -Dfiner=20}.
+ */
+class HandoffSilenceTest {
+    private static final long GOAL_NS = 200 * MS;
+    private static final int FINER = Integer.getInteger("finer", 1);
+
+    enum Loss {
+        NONE,
+        KILLED,
+        RESTARTED,
+        PAUSED,
+        PAUSED_BRIEFLY,
+        DEAF,
+        MUTE,
+        UNHEARD_BY_THE_REGISTRY,
+        CUT_FROM_THE_REGISTRY,
+        CUT_FROM_THE_CELLS,
+        DELAYED,
+        CAPPED,
+        LOSSY
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void staysUnder200MsWheneverABrokerIsLost(Loss loss) {
+        LongSummaryStatistics near = new LongSummaryStatistics();
+        LongSummaryStatistics far = new LongSummaryStatistics();
+        LongSummaryStatistics took = new LongSummaryStatistics();
+        for (long atNs : moments()) {
+            Stage stage = new Stage(3, atNs);
+            took.accept(handOff(stage, loss, atNs));
+            near.accept(stage.longestGapNs("cell-1"));
+            far.accept(stage.longestGapNs(FAR));
+
+            String when = "lost %.2f ms after the call".formatted(atNs / 1e6);
+            assertThat(stage.fencedFrames()).as(when).isEmpty();
+            assertThat(stage.turns(FAR)).as(when).containsExactly("ann", "bob");
+            assertThat(near.getMax()).as(when).isLessThan(GOAL_NS);
+            assertThat(far.getMax()).as(when).isLessThan(GOAL_NS + 250 * MS);
+        }
+        if (FINER > 1) {
+            System.out.printf("%s: silence %s, far away %s, call %s%n", loss, inMs(near), inMs(far), inMs(took));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "KILLED", "MUTE"})
+    void staysUnder200MsInAFastRoom(Loss loss) {
+        for (long atNs = 0; atNs < 12 * MS; atNs += 3 * MS) {
+            Stage stage = new Stage(3, atNs, RoomInfo.Handoff.FAST);
+
+            handOff(stage, loss, atNs);
+
+            assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+            assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS);
+        }
+    }
+
+    @Test
+    void addsOnlyRoundTripsWhenALaneIsInAnotherRegion() {
+        Stage stage = new Stage(3, 1);
+        stage.harm((from, to, _) -> from.equals("broker-b1") || to.equals("broker-b1") ? 40 * MS : 0);
+        stage.world.runFor(2 * SECOND);
+
+        stage.grant("bob");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @Test
+    void carriesOnThroughASecondGrantWhileABrokerIsLost() {
+        Stage stage = new Stage(3, 1);
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(100 * MS);
+        stage.kill("broker-a1");
+
+        stage.grant("cat");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.turns(FAR)).containsExactly("ann", "bob", "cat");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    /** Closely while the messages fly, and then through the wait for the deadline. */
+    private static long[] moments() {
+        return LongStream.concat(
+                        LongStream.range(-1, 5L * FINER).map(step -> step * 5 * MS / 2 / FINER),
+                        LongStream.range(0, 2L * FINER).map(step -> 20 * MS + step * 300 * MS / FINER))
+                .toArray();
+    }
+
+    /** Returns how long the call took. A moment before the call stands for a loss that is half a second old. */
+    private static long handOff(Stage stage, Loss loss, long atNs) {
+        String broker =
+                stage.slot(stage.world.random().nextBoolean() ? Lane.A : Lane.B).broker();
+        if (atNs < 0) {
+            inflict(stage, loss, broker);
+            stage.world.runFor(500 * MS);
+        } else {
+            stage.world.after(atNs, () -> inflict(stage, loss, broker));
+        }
+        long tookNs = stage.grant("bob");
+        stage.world.runFor(600 * MS);
+        return tookNs;
+    }
+
+    private static void inflict(Stage stage, Loss loss, String broker) {
+        long[] busyUntilNs = new long[2];
+        switch (loss) {
+            case NONE -> {}
+            case KILLED -> stage.kill(broker);
+            case RESTARTED -> stage.restart(broker);
+            case PAUSED -> stage.pause(broker);
+            case PAUSED_BRIEFLY -> {
+                stage.pause(broker);
+                stage.world.after(450 * MS, () -> stage.resume(broker));
+            }
+            case DEAF -> stage.deafen(broker);
+            case MUTE -> stage.harm((from, _, _) -> from.equals(broker) ? Harm.LOST : 0);
+            case UNHEARD_BY_THE_REGISTRY ->
+                stage.harm((from, to, _) -> from.equals(broker) && to.startsWith("registry") ? Harm.LOST : 0);
+            case CUT_FROM_THE_REGISTRY -> stage.harm(Harm.between(broker, "registry"));
+            case CUT_FROM_THE_CELLS -> stage.harm(Harm.between(broker, "cell"));
+            case DELAYED -> stage.harm((from, to, _) -> from.equals(broker) || to.equals(broker) ? 350 * MS : 0);
+            case LOSSY ->
+                stage.harm((from, to, _) -> (from.equals(broker) || to.equals(broker))
+                                && stage.world.random().nextBoolean()
+                        ? Harm.LOST
+                        : 0);
+            case CAPPED ->
+                stage.harm((from, to, bytes) -> from.equals(broker) || to.equals(broker)
+                        ? queue(busyUntilNs, from.equals(broker) ? 0 : 1, bytes, stage.world.nowNs())
+                        : 0);
+        }
+    }
+
+    /** A link of 64 kbit/s each way with a second of buffer, which even this stage's short frames overfill. */
+    private static long queue(long[] busyUntilNs, int direction, int bytes, long nowNs) {
+        long waitNs = Math.max(0, busyUntilNs[direction] - nowNs) + (bytes + 28) * 8L * SECOND / 64_000;
+        if (waitNs > SECOND) {
+            return Harm.LOST;
+        }
+        busyUntilNs[direction] = nowNs + waitNs;
+        return waitNs;
+    }
+
+    private static String inMs(LongSummaryStatistics all) {
+        return "%.0f ms (%d-%d)".formatted(all.getAverage() / MS, all.getMin() / MS, all.getMax() / MS);
+    }
+}

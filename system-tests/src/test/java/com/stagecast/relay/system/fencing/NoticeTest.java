@@ -1,0 +1,144 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.fencing.Stage.FAR;
+import static com.stagecast.relay.system.fencing.Stage.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.system.fencing.Stage.Harm;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A holder under notice talks on for as long as the hand-off cannot finish, and for no longer. */
+class NoticeTest {
+    private final Stage stage = new Stage(3, 1);
+
+    @AfterEach
+    void playedNoFencedFrame() {
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    /** The whole registry is cut off, so that no other leader can help. */
+    @ParameterizedTest
+    @ValueSource(strings = {"from the cells", "deaf to the cells", "from the brokers", "deaf to the brokers"})
+    void leavesTheHolderOnTheAirWhileTheRegistryIsCutOff(String cut) {
+        String others = cut.endsWith("cells") ? "cell" : "broker";
+        stage.harm(
+                cut.startsWith("from")
+                        ? Harm.between("registry", others)
+                        : (from, to, _) -> from.startsWith(others) && to.startsWith("registry") ? Harm.LOST : 0);
+
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(8 * SECOND);
+        assertThat(stage.turns("cell-1")).containsExactly("ann");
+        stage.harm(Harm.NONE);
+        stage.world.runFor(4 * SECOND);
+
+        assertThat(stage.turns(FAR)).containsExactly("ann", "bob");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(200 * MS);
+    }
+
+    @Test
+    void startsTheSuccessorOnTimeWithTheRegistryGone() {
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(30 * MS);
+
+        stage.cluster
+                .nodes(Role.REGISTRY)
+                .forEach(member -> stage.kill(member.node().name()));
+        stage.kill("broker-a1");
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.turns(FAR)).containsExactly("ann", "bob");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(200 * MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revoke", "remove", "end"})
+    void stillCutsAtOnce(String how) {
+        stage.harm(Harm.between("registry", "cell"));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(300 * MS);
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(100 * MS);
+
+        Write<RoomInfo> write = switch (how) {
+            case "revoke" -> new Write.RevokeFloor(ROOM);
+            case "remove" -> new Write.RemoveParticipant(ROOM, "ann");
+            default -> new Write.EndRoom(ROOM);
+        };
+        stage.begin(write);
+        stage.world.runFor(20 * MS);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 100, 400, 415, 430})
+    void answersARevocationInAHandOffOnlyWhenNothingMoreCanBePlayed(int afterMs) {
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(afterMs * MS);
+        stage.isolate("broker-a1", "cell-1", "ann", "bob");
+
+        stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        int played = stage.played.size();
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.played).hasSize(played);
+    }
+
+    @Test
+    void letsNobodyTalkOnThroughABrokerThatRestartedAndForgotItsPromise() {
+        stage.isolate("broker-b2"); // a spare, from which it will get a catalog that is older than the notice
+        stage.harm(Harm.between("broker-b2", "cell"));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(100 * MS);
+
+        stage.isolate("cell-1", "cell-2", "broker-b2", "ann", "broker-a1");
+        stage.restart("broker-a1");
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.turns("cell-3")).containsExactly("ann", "bob");
+        assertThat(stage.cluster.node("broker-a1").counter("leased")).isOne();
+        assertThat(stage.cluster.node("broker-a1").counter("dropped_total:fenced"))
+                .isPositive();
+    }
+
+    @Test
+    void letsNoOtherLeaderMoveADeadline() {
+        SimNode stale = stage.cluster.node(stage.leader().equals("registry-1") ? "registry-2" : "registry-1");
+        stage.kill(stale.node().name());
+        SimProcess process = stage.world.spawn(stale.node().addressOf(Role.REGISTRY));
+        Mesh mesh = process.run(new Mesh(stale.context(process), Role.REGISTRY));
+        stage.world.runFor(3 * SECOND);
+        stage.deafen("ann");
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(50 * MS);
+
+        Room room = Objects.requireNonNull(stage.cluster
+                .node(stage.leader())
+                .machine(Registry.class)
+                .catalog()
+                .room(ROOM));
+        Writer move =
+                new FenceMessage.Close(room.id(), room.notice().fence(), 1, Long.MAX_VALUE / 2).write(new Writer());
+        process.post(() -> mesh.links(Role.BROKER).forEach(broker -> broker.send(move)));
+        stage.world.runFor(SECOND);
+
+        assertThat(mesh.links(Role.BROKER)).isNotEmpty();
+        assertThat(stage.turns(FAR)).containsExactly("ann", "bob");
+    }
+}
