@@ -55,7 +55,7 @@ public final class RandomLosses {
     private String write() {
         double runS = switch (kind) {
             case CALM -> 3 * SETTLED_S;
-            case SEEN -> lose(SETTLED_S + dice.between(0, 1), dice.oneOf(SEEN_BY_THE_CELL)) + MENDED_S;
+            case SEEN -> lose(settledS() + dice.between(0, 1), dice.oneOf(SEEN_BY_THE_CELL)) + MENDED_S;
             case SEQUENCE -> sequence();
         };
         return audience(runS) + links() + faults + limits();
@@ -63,7 +63,7 @@ public final class RandomLosses {
 
     /** A cell keeps room for one machine, so losses overlap only where there are seats to spare, and a third machine. */
     private double sequence() {
-        double atS = SETTLED_S;
+        double atS = settledS();
         for (int left = dice.whole(1, 3); left > 0; left--) {
             atS += dice.between(0, 1);
             double endS = lose(atS, anyKind());
@@ -74,6 +74,11 @@ public final class RandomLosses {
             atS = endS + MENDED_S;
         }
         return atS;
+    }
+
+    /** The last listeners of a sold-out cell have to wait for their turns. */
+    private double settledS() {
+        return soldOut ? 2 * SETTLED_S : SETTLED_S;
     }
 
     private String anyKind() {
