@@ -5,9 +5,11 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ public final class IceAgent {
     private static final int MAX_HELD_CHECKS = 4;
     private static final long PROBE_INTERVAL_NS = 500 * Timing.MS;
     private static final int PROBES_FOR_A_NEW_ADDRESS = 4;
+
+    /** Allows a round trip of 4 s. */
+    private static final int MAX_UNANSWERED = 8;
 
     /** A session starts with this, for our first DTLS flight and one repeat. Its HTTPS request took as much. */
     private static final int MAX_CREDIT_BYTES = 2048;
@@ -136,14 +141,11 @@ public final class IceAgent {
         heard();
     }
 
-    /** A check of ours, which keeps its transaction however often it is sent. */
+    /** Our checks of one address. Each is a new transaction (RFC 7675, 5.1), and the answer to a recent one will do. */
     private final class Probe {
         final Address to;
         int triesLeft;
-        private final byte[] transaction = ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-                .putLong(credentials.id())
-                .putInt(env.random().nextInt())
-                .array();
+        private final Queue<byte[]> unanswered = new ArrayDeque<>();
         private long dueNs;
 
         Probe(Address to) {
@@ -159,12 +161,21 @@ public final class IceAgent {
         void send() {
             triesLeft--;
             dueNs = env.nowNs() + PROBE_INTERVAL_NS;
+            byte[] transaction = ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                    .putLong(credentials.id())
+                    .putInt(env.random().nextInt())
+                    .array();
+            if (unanswered.size() == MAX_UNANSWERED) {
+                unanswered.remove();
+            }
+            unanswered.add(transaction);
             Writer request = Stun.request(transaction, credentials, false);
             IceAgent.this.send(to, request.array(), request.length());
         }
 
         boolean isAnsweredBy(Address from, Stun response) {
-            return from.equals(to) && Arrays.equals(response.transaction(), transaction);
+            return from.equals(to)
+                    && unanswered.stream().anyMatch(asked -> Arrays.equals(response.transaction(), asked));
         }
     }
 }

@@ -25,16 +25,15 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
         for (int i = 0; i < offer.sections().size(); i++) {
             Section section = offer.sections().get(i);
             boolean isAudio = i == offer.audioIndex();
-            boolean taken = isAudio || section.kind().equals("video");
+            boolean taken = isAudio || (section.kind().equals("video") && !section.disabled());
             String format = isAudio
                     ? Integer.toString(offer.payloadType())
                     : section.formats().getFirst();
-            String mid = section.value("mid").orElseThrow();
             media.add("m=%s %d %s %s".formatted(section.kind(), taken ? 9 : 0, section.protocol(), format));
             media.add("c=IN IP4 0.0.0.0");
-            media.add("a=mid:" + mid);
+            section.value("mid").ifPresent(mid -> media.add("a=mid:" + mid));
             if (taken) {
-                mids.add(mid);
+                mids.add(section.value("mid").orElseThrow());
                 media.addAll(isAudio ? audio(format) : video(section, format));
                 media.addAll(transport(offer.isPassive()));
             }
@@ -55,7 +54,7 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
 
     /** OBS gives up if its video is refused, so video is accepted, and then dropped on arrival. */
     private List<String> video(Section section, String format) {
-        List<String> lines = new ArrayList<>(List.of(ssrc.isEmpty() ? "a=recvonly" : "a=inactive"));
+        List<String> lines = new ArrayList<>(List.of(ssrc.isEmpty() && section.sends() ? "a=recvonly" : "a=inactive"));
         for (String name : List.of("rtpmap", "fmtp")) {
             section.values(name)
                     .filter(value -> value.startsWith(format + " "))

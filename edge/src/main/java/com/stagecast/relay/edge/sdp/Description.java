@@ -1,9 +1,11 @@
 package com.stagecast.relay.edge.sdp;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** What a WebRTC peer's session description (RFC 8866) says about its Opus audio and its transport. */
@@ -19,6 +21,7 @@ public final class Description {
 
     private final List<Section> sections;
     private final Section audio;
+    private final Section transport;
     private final int payloadType;
     private final String iceFragment;
     private final String icePassword;
@@ -26,16 +29,20 @@ public final class Description {
 
     public Description(String text) throws SdpException {
         sections = split(text);
-        audio = sections.stream()
+        List<Section> enabled =
+                sections.stream().filter(section -> !section.disabled()).toList();
+        audio = enabled.stream()
                 .filter(section -> opusType(section).isPresent())
-                .findFirst()
+                .min(Comparator.comparing(section -> !section.sends() && !section.receives()))
                 .orElseThrow(() -> new SdpException("the description has no audio section with opus/48000"));
         payloadType = opusType(audio).orElseThrow();
         for (Section section : sections) {
-            section.require("mid", "[\\w.-]{1,32}");
+            if (!section.disabled() || section.value("mid").isPresent()) {
+                section.require("mid", "[\\w.-]{1,32}");
+            }
         }
-        // Everything is bundled onto the transport of the first section.
-        Section transport = sections.getFirst();
+        // Everything is bundled onto the transport of the first section that is in use.
+        transport = enabled.getFirst();
         iceFragment = transport.require("ice-ufrag", ICE_TEXT);
         icePassword = transport.require("ice-pwd", ICE_TEXT);
         fingerprint = transport
@@ -65,20 +72,22 @@ public final class Description {
 
     /** Whether the peer insists on being the DTLS server, as ffmpeg does. */
     public boolean isPassive() {
-        return sections.getFirst().value("setup").orElse("").equals("passive");
+        return transport.value("setup").orElse("").equals("passive");
     }
 
     public boolean sendsAudio() {
-        return !audio.attributes().contains("recvonly") && !audio.attributes().contains("inactive");
+        return audio.sends();
     }
 
     public boolean receivesAudio() {
-        return !audio.attributes().contains("sendonly") && !audio.attributes().contains("inactive");
+        return audio.receives();
     }
 
-    /** Whether it has two tracks of one kind, of which WHIP forbids us to take only one. */
+    /** Whether it sends two tracks of one kind, of which WHIP forbids us to take only one. */
     public boolean repeatsAKind() {
-        return sections.stream().map(Section::kind).distinct().count() < sections.size();
+        List<String> kinds =
+                sections.stream().filter(Section::sends).map(Section::kind).toList();
+        return Set.copyOf(kinds).size() < kinds.size();
     }
 
     List<Section> sections() {
@@ -120,7 +129,9 @@ public final class Description {
                     .filter(line -> line.startsWith("a="))
                     .map(line -> line.substring(2).strip())
                     .toList();
-            sections.add(new Section(fields.get(0), fields.get(2), fields.subList(3, fields.size()), attributes));
+            boolean disabled = fields.get(1).matches("0+(/.*)?") && !attributes.contains("bundle-only");
+            sections.add(
+                    new Section(fields.get(0), disabled, fields.get(2), fields.subList(3, fields.size()), attributes));
         }
         return sections;
     }

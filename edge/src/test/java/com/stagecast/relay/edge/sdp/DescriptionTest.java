@@ -70,6 +70,40 @@ class DescriptionTest {
     }
 
     @Test
+    void leavesDisabledSectionsDisabledWhereverTheyStand() throws SdpException {
+        String disabled = "m=audio 0 UDP/TLS/RTP/SAVPF 109\r\na=rtpmap:109 opus/48000/2\r\n";
+        Description offer =
+                new Description(OBS.replace("m=audio", disabled + "m=audio").replace("m=video 50000", "m=video 0"));
+
+        assertThat(offer.payloadType()).isEqualTo(111);
+        assertThat(offer.repeatsAKind()).isFalse();
+        assertThat(ANSWER.to(offer))
+                .containsSubsequence("a=group:BUNDLE 0\r\n", "m=audio 0 ", "m=audio 9 ", "m=video 0 ");
+    }
+
+    @Test
+    void aSectionThatIsOnlyBundledIsNotDisabled() throws SdpException {
+        String offer = OBS.replace("m=video 50000", "m=video 0") + "a=bundle-only\r\n";
+
+        assertThat(ANSWER.to(new Description(offer))).contains("a=group:BUNDLE 0 1\r\n", "m=video 9 ");
+    }
+
+    @Test
+    void answersVideoThatIsNotSentWithInactive() throws SdpException {
+        for (String direction : List.of("inactive", "recvonly")) {
+            String offer = OBS.replace("a=mid:1\r\na=sendonly", "a=mid:1\r\na=" + direction);
+
+            assertThat(ANSWER.to(new Description(offer))).contains("a=inactive\r\na=rtpmap:96 H264/90000");
+        }
+    }
+
+    @Test
+    void aSectionsDirectionOverridesTheSessions() throws SdpException {
+        assertThat(new Description(OBS.replace("t=0 0", "t=0 0\r\na=inactive")).sendsAudio())
+                .isTrue();
+    }
+
+    @Test
     void saysWhatAnOfferLacks() {
         assertThatThrownBy(() -> new Description(OBS.replace("OPUS", "PCMU"))).hasMessageContaining("opus");
         assertThatThrownBy(() -> new Description(OBS.replace("ice-pwd", "x"))).hasMessageContaining("ice-pwd");
