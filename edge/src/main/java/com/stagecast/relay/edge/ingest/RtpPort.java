@@ -33,11 +33,13 @@ public final class RtpPort implements Machine {
 
     private static final class Input {
         final Source source;
+        final OpusFilter filter;
         long heardNs;
 
-        Input(Source source, long nowNs) {
+        Input(Source source, Env env) {
             this.source = source;
-            heardNs = nowNs;
+            filter = new OpusFilter(source::send, source::skip, env.counters().dropped("ingest_not_audio"));
+            heardNs = env.nowNs();
         }
     }
 
@@ -55,7 +57,7 @@ public final class RtpPort implements Machine {
                 source.end(Reason.REPLACED, 0);
                 return;
             }
-            Input input = new Input(source, env.nowNs());
+            Input input = new Input(source, env);
             bySsrc.put(ssrc, input);
             source.whenEnded(() -> bySsrc.remove(ssrc, input));
             if (former != null) {
@@ -76,7 +78,8 @@ public final class RtpPort implements Machine {
             Input input = bySsrc.get(header.ssrc());
             if (input != null && !header.isRtcp()) {
                 input.heardNs = env.nowNs();
-                input.source.send(header, header.withoutPadding(packet.raw(packet.remaining())));
+                byte[] payload = header.withoutPadding(packet.raw(packet.remaining()));
+                input.filter.offer(new RtpPacket(header, payload, input.heardNs));
             } else if (!header.isRtcp()) {
                 env.counters().dropped("rtp_unregistered_ssrc").increment();
             }

@@ -1,63 +1,95 @@
 package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.edge.rtp.Opus;
-import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives RTP packets what a frame needs: a count, a place on a timeline and a capture time. Two servers that get the same
  * packets give them the same counts and places, whenever each began.
+ *
+ * <p>A packet that is behind is placed as that, which may have it dropped further on. If it turns out to have begun a new
+ * timeline, it is placed again, so a break costs a short delay and no audio.
  */
 final class RtpStream {
     private static final long WRAP = 1 << 16;
-
-    /** A backlog is read in moments. Packets that stay behind for this long come from an encoder that started over. */
-    private static final long RESTARTED_AFTER_NS = 500 * Timing.MS;
-
     private static final long BEHIND_NS = 100 * Timing.MS;
-    private static final long BEHIND_PACKETS = 25;
 
-    /** How much slower than ours the encoder's clock may run: 1%. */
-    private static final long DRIFT_DIVISOR = 100;
+    /** A packet that is further out of line than this was not merely overtaken. */
+    private static final long REORDERED_PACKETS = 25;
 
-    private final Lag countLag = new Lag();
-    private final Lag clockLag = new Lag();
+    private final Consumer<Place> sink;
+    private final CaptureClock clock = new CaptureClock();
+    private final Stragglers stragglers = new Stragglers();
+    private @Nullable RtpPacket newest;
     private long highest = -1;
-    private int timestamp;
-    private long captureNs;
+    private boolean hasMatchedBrokers;
+    private int afterSkipped = -1;
 
-    record Place(long count, long mediaUs, long captureNs) {}
-
-    private static final class Lag {
-        private boolean behind;
-        private long sinceNs;
-
-        boolean hasLasted(boolean isBehind, long nowNs) {
-            sinceNs = behind ? sinceNs : nowNs;
-            boolean lasted = isBehind && nowNs - sinceNs >= RESTARTED_AFTER_NS;
-            behind = isBehind && !lasted;
-            return lasted;
+    /** {@code followsBreak} says that nothing before it is worth waiting for. */
+    record Place(RtpPacket packet, long count, long captureNs, boolean followsBreak) {
+        long mediaUs() {
+            return Opus.microsecondsOf(Integer.toUnsignedLong(packet.header().timestamp()));
         }
+    }
+
+    RtpStream(Consumer<Place> sink) {
+        this.sink = sink;
     }
 
     /** {@code brokersHighest} is the highest count that any twin has had admitted, and negative if there is none. */
-    Place place(RtpHeader header, long brokersHighest, long nowNs) {
-        captureNs = highest < 0 ? nowNs : capture(header, nowNs);
-        timestamp = header.timestamp();
-
+    void offer(RtpPacket packet, long brokersHighest) {
         long known = Math.max(highest, brokersHighest);
-        long count = known < 0 ? WRAP + header.sequence() : header.indexNear(known);
-        if (countLag.hasLasted(count < known - BEHIND_PACKETS, nowNs) || count < 0) {
-            count += WRAP;
+        long count =
+                known < 0 ? WRAP + packet.header().sequence() : packet.header().indexNear(known);
+        // Once it has been in step with the brokers, to lag behind them is only to be the slower twin.
+        boolean behindBrokers = count < brokersHighest - REORDERED_PACKETS;
+        hasMatchedBrokers |= brokersHighest >= 0 && !behindBrokers;
+        boolean renumbered = count < 0 || reusesNumber(packet, count) || (behindBrokers && !hasMatchedBrokers);
+        long captureNs = clock.date(packet);
+
+        if (!renumbered && packet.arrivalNs() - captureNs <= BEHIND_NS) {
+            stragglers.clear();
+        } else {
+            List<RtpPacket> run = stragglers.add(packet);
+            if (!run.isEmpty()) {
+                startOver(run, renumbered ? count + WRAP : count);
+                return;
+            }
         }
-        highest = Math.max(highest, count);
-        return new Place(count, Opus.microsecondsOf(Integer.toUnsignedLong(timestamp)), captureNs);
+        if (!renumbered) {
+            place(packet, count, captureNs, false);
+        }
     }
 
-    /** A packet is as old as it is late by its timestamp, so audio that queued during a stall is not taken for fresh. */
-    private long capture(RtpHeader header, long nowNs) {
-        long stepNs = Opus.microsecondsOf(header.timestamp() - timestamp) * 1000;
-        long dueNs = captureNs + stepNs + stepNs / DRIFT_DIVISOR;
-        return clockLag.hasLasted(nowNs - dueNs > BEHIND_NS, nowNs) ? nowNs : Math.min(nowNs, dueNs);
+    /** A packet of the stream had no audio to send, so its number is no hole. */
+    void onSkipped(RtpPacket packet) {
+        afterSkipped = (packet.header().sequence() + 1) & 0xffff;
+    }
+
+    private boolean reusesNumber(RtpPacket packet, long count) {
+        return newest != null
+                && count <= highest
+                && (count < highest - REORDERED_PACKETS || packet.afterNs(newest) > 0);
+    }
+
+    private void startOver(List<RtpPacket> run, long lastCount) {
+        clock.restartAt(run.getFirst());
+        for (int i = 0; i < run.size(); i++) {
+            RtpPacket packet = run.get(i);
+            place(packet, packet.header().indexNear(lastCount), clock.date(packet), i == 0);
+        }
+    }
+
+    private void place(RtpPacket packet, long count, long captureNs, boolean startsOver) {
+        boolean followsSkip = count > highest + 1 && packet.header().sequence() == afterSkipped;
+        boolean jumped = clock.hasLeapt() || count > highest + REORDERED_PACKETS;
+        if (count > highest) {
+            highest = count;
+            newest = packet;
+        }
+        sink.accept(new Place(packet, count, captureNs, startsOver || followsSkip || jumped));
     }
 }

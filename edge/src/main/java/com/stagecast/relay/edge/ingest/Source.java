@@ -2,7 +2,6 @@ package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.edge.rtp.Opus;
-import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Env;
@@ -23,7 +22,7 @@ public final class Source implements Session, SpeakerEvents {
     private final Env env;
     private final Owner owner;
     private final SpeakerMachine speaker;
-    private final RtpStream stream = new RtpStream();
+    private final RtpStream stream = new RtpStream(this::send);
     private final List<Runnable> cleanups = new ArrayList<>();
     private @Nullable Consumer<Source> ready;
     private boolean onAir;
@@ -48,13 +47,30 @@ public final class Source implements Session, SpeakerEvents {
         }
     }
 
-    /** Sends the Opus packet that came under this RTP header. */
-    void send(RtpHeader header, byte[] packet) {
-        int durationUs = durationUs(packet);
-        if (durationUs > 0) {
-            RtpStream.Place place = stream.place(header, speaker.newestCount(), env.nowNs());
-            count(speaker.send(place.count(), place.mediaUs(), packet, durationUs, place.captureNs()));
+    /** Sends an RTP packet whose payload type is that of Opus. */
+    void send(RtpPacket packet) {
+        if (durationUs(packet.payload()) > 0) {
+            stream.offer(packet, speaker.newestCount());
+        } else {
+            skip(packet);
         }
+    }
+
+    long nowNs() {
+        return env.nowNs();
+    }
+
+    /** For a packet of the audio's own RTP stream that carries something else. */
+    void skip(RtpPacket packet) {
+        stream.onSkipped(packet);
+    }
+
+    private void send(RtpStream.Place place) {
+        if (place.followsBreak()) {
+            speaker.startTake();
+        }
+        RtpPacket packet = place.packet();
+        count(speaker.send(place.count(), place.mediaUs(), packet.payload(), packet.durationUs(), place.captureNs()));
     }
 
     @Override

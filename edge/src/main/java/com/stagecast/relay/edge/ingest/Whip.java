@@ -65,7 +65,7 @@ public final class Whip implements Connection.Events {
         started = true;
         received.add(index);
         connection.ice().heard();
-        source.send(header, header.withoutPadding(body));
+        source.send(new RtpPacket(header, header.withoutPadding(body), source.nowNs()));
     }
 
     @Override

@@ -1,51 +1,110 @@
 package com.stagecast.relay.edge.ingest;
 
+import static com.stagecast.relay.protocol.wire.Timing.MAX_AGE_NS;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
-import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RtpStreamTest {
-    private static final long FRAME_NS = 20 * Timing.MS;
-
-    private final RtpStream stream = new RtpStream();
+    private final List<RtpStream.Place> places = new ArrayList<>();
+    private final RtpStream stream = new RtpStream(places::add);
 
     @Test
     void aTwinThatStartsAfterSeveralWrapsCountsAlike() {
-        long highest = -1;
-        for (int i = 65_000; i < 200_000; i++) {
-            highest = stream.place(packet(i), highest, i * FRAME_NS).count();
-        }
+        send(65_000, 200_000, i -> 20L * i);
+        long highest = places.getLast().count();
+        places.clear();
 
-        RtpStream.Place late = new RtpStream().place(packet(200_000), highest - 3, 0);
-        RtpStream.Place early = stream.place(packet(200_000), highest, 200_000 * FRAME_NS);
-        assertThat(late.count()).isEqualTo(early.count()).isEqualTo(highest + 1);
-        assertThat(late.mediaUs()).isEqualTo(early.mediaUs());
+        new RtpStream(places::add).offer(packet(200_000, 0), highest - 3);
+        stream.offer(packet(200_000, 20L * 200_000), highest);
+
+        assertThat(places).extracting(RtpStream.Place::count).containsExactly(highest + 1, highest + 1);
+        assertThat(places.getFirst().mediaUs()).isEqualTo(places.getLast().mediaUs());
     }
 
     @Test
-    void audioThatQueuedDuringAStallKeepsItsAge() {
-        stream.place(packet(0), -1, 0);
-        long wokeNs = 100 * FRAME_NS;
+    void theSlowerTwinKeepsItsCounts() {
+        for (int i = 0; i < 100; i++) {
+            stream.offer(packet(i, 20L * i + (i < 10 ? 0 : 800)), 65_536 + i + (i < 10 ? 0 : 40));
+        }
 
-        assertThat(wokeNs - stream.place(packet(1), -1, wokeNs).captureNs()).isGreaterThan(Timing.SECOND);
-        assertThat(stream.place(packet(100), -1, wokeNs).captureNs()).isEqualTo(wokeNs);
+        assertThat(places).allMatch(place -> place.count() == 65_536 + number(place));
     }
 
     @Test
-    void anEncoderThatStartsOverIsHeardAgainWithinASecond() {
-        long highest = stream.place(packet(20_000), -1, 0).count();
-        RtpStream.Place place = null;
-        for (int i = 1; i <= 30; i++) {
-            place = stream.place(packet(i), highest, i * FRAME_NS);
+    void aSourceThatBeginsBehindTheBrokersIsCountedAboveThemFromItsFirstPacket() {
+        for (int i = 0; i < 10; i++) {
+            stream.offer(packet(i, 20L * i), 65_536 + 20_000);
         }
 
-        assertThat(place.count()).isGreaterThan(highest);
-        assertThat(place.captureNs()).isEqualTo(30 * FRAME_NS);
+        assertThat(places).hasSize(10).allMatch(place -> place.count() == 2 * 65_536 + number(place));
     }
 
-    private static RtpHeader packet(int number) {
-        return new RtpHeader(false, false, 111, number & 0xffff, number * 960, 7);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 1000})
+    void aBacklogKeepsItsAgeAtAnySpeedFromTwiceRealTime(int speed) {
+        send(0, 1, _ -> 0);
+        send(1, 600, i -> Math.max(20L * i, 5000 + 20L * i / speed));
+
+        assertThat(stale()).isEmpty();
+        assertThat(places.getLast().captureNs()).isEqualTo(599 * 20 * MS);
+    }
+
+    @Test
+    void aBacklogThatComesInClumpsKeepsItsAge() {
+        send(0, 1, _ -> 0);
+        send(1, 400, i -> Math.max(20L * i, 5000 + 100L * ((i - 1) / 20)));
+
+        assertThat(stale()).isEmpty();
+    }
+
+    @Test
+    void aBacklogThatBeginsInRealTimeIsCaughtOnceItRushes() {
+        send(0, 1, _ -> 0);
+        send(1, 300, i -> Math.max(20L * i, 5000 + 20L * Math.min(i, 6)));
+
+        assertThat(stale()).hasSizeLessThan(30);
+    }
+
+    @Test
+    void anEncoderThatSendsInClumpsLosesNothingToAPause() {
+        send(0, 100, i -> 100L * (i / 5) + (i < 50 ? 0 : 5000));
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(100);
+    }
+
+    /** Those that would be played, though they came over 500 ms after their timestamps say. */
+    private List<RtpStream.Place> stale() {
+        return fresh().stream()
+                .filter(place -> place.packet().arrivalNs() - number(place) * 20L * MS > 500 * MS)
+                .toList();
+    }
+
+    private List<RtpStream.Place> fresh() {
+        return places.stream()
+                .filter(place -> place.packet().arrivalNs() - place.captureNs() < MAX_AGE_NS)
+                .toList();
+    }
+
+    private void send(int from, int to, IntToLongFunction arrivalMs) {
+        for (int i = from; i < to; i++) {
+            stream.offer(packet(i, arrivalMs.applyAsLong(i)), -1);
+        }
+    }
+
+    private static int number(RtpStream.Place place) {
+        return place.packet().header().timestamp() / 960;
+    }
+
+    private static RtpPacket packet(int number, long arrivalMs) {
+        RtpHeader header = new RtpHeader(false, false, 111, number & 0xffff, number * 960, 7);
+        return new RtpPacket(header, new byte[0], arrivalMs * MS);
     }
 }

@@ -124,6 +124,11 @@ public final class SpeakerMachine implements Machine {
         return frame;
     }
 
+    /** Has the next frame say that its count or its timeline jumped, so that nobody waits for what lies between. */
+    public void startTake() {
+        take.end();
+    }
+
     /** Says goodbye to the brokers. The floor stays with the participant until the API takes it away. */
     public void close() {
         if (!ended) {

@@ -31,6 +31,11 @@ final class Take {
         return byClockUs - nextMediaUs >= SILENCE_US ? byClockUs : nextMediaUs;
     }
 
+    /** The next frame starts another. */
+    void end() {
+        lastGrant = 0;
+    }
+
     Frame frame(long grant, long base, long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
         boolean starts = grant != lastGrant || base != lastBase;
         lastGrant = grant;

@@ -1,0 +1,22 @@
+package com.stagecast.relay.edge.ingest;
+
+import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.protocol.wire.MalformedException;
+
+/** An RTP packet in the clear, and when it came. */
+record RtpPacket(RtpHeader header, byte[] payload, long arrivalNs) {
+    /** How long the payload lasts if it is read as Opus, or 0 if it cannot be. */
+    int durationUs() {
+        try {
+            return Opus.durationUs(payload);
+        } catch (MalformedException e) {
+            return 0;
+        }
+    }
+
+    /** How much later than another it starts, going by their timestamps. */
+    long afterNs(RtpPacket other) {
+        return Opus.microsecondsOf(header.timestamp() - other.header.timestamp()) * 1000;
+    }
+}
