@@ -31,9 +31,6 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
     private static final int MIN_RSA_BITS = 2048;
 
     static IssuerKey of(JWK jwk) throws JOSEException {
-        if (jwk.isPrivate()) {
-            throw new JOSEException("it is secret, and with it a node could mint tokens");
-        }
         IssuerKey key = ofAnyUse(jwk);
         // A provider's key set may also list keys for other purposes, which must sign nothing here (RFC 7517, 4.2 to
         // 4.4).

@@ -2,7 +2,6 @@ package com.stagecast.relay.core.token;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -22,8 +21,8 @@ public final class JwksTokens implements Tokens {
 
     private static final int MAX_TOKEN_LENGTH = 4096;
 
-    /** Keys of other types are passed over (RFC 7517, 5). A shared secret is not, so that it can be refused. */
-    private static final Set<String> KEY_TYPES = Set.of("OKP", "EC", "RSA", "oct");
+    /** What only a private or a shared key has (RFC 7518, 6). */
+    private static final Set<String> SECRET_MEMBERS = Set.of("d", "p", "q", "k");
 
     private final List<Trusted> keys;
 
@@ -123,32 +122,48 @@ public final class JwksTokens implements Tokens {
 
     /** Each key of a set as it was written. Nimbus's own types would drop the members that limit a key's purpose. */
     public static List<Map<String, Object>> membersOfKeys(String jwks) throws ParseException {
-        Map<String, Object> set = JSONObjectUtils.parse(jwks);
-        JWKSet.parse(set); // for its checks
-        return List.of(JSONObjectUtils.getJSONObjectArray(set, "keys"));
+        Map<String, Object>[] keys = JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(jwks), "keys");
+        if (keys == null) {
+            throw new ParseException("it has no 'keys'", 0);
+        }
+        return List.of(keys);
     }
 
+    /** A provider's set may list keys that are of no use here, which are passed over (RFC 7517, 5). */
     private static List<Trusted> parse(String jwks) {
         List<Map<String, Object>> all;
         try {
-            all = new ArrayList<>(membersOfKeys(jwks));
+            all = membersOfKeys(jwks);
         } catch (ParseException | RuntimeException e) {
             throw new IllegalArgumentException("the token keys are not a JSON Web Key Set: " + e.getMessage(), e);
         }
-        all.removeIf(jwk -> !KEY_TYPES.contains(String.valueOf(jwk.get("kty"))));
-        if (all.isEmpty() || all.size() > MAX_KEYS) {
-            throw new IllegalArgumentException(
-                    "there must be 1 to " + MAX_KEYS + " token keys whose kty is OKP, EC or RSA, not " + all.size());
-        }
-        List<Trusted> parsed = new ArrayList<>();
-        for (Map<String, Object> jwk : all) {
+        List<Trusted> usable = new ArrayList<>();
+        StringBuilder passedOver = new StringBuilder();
+        for (int i = 0; i < all.size(); i++) {
+            String unusable = "token key " + (i + 1) + " cannot be used: ";
+            Purpose purpose = purposeOf(all.get(i), unusable);
             try {
-                parsed.add(new Trusted(IssuerKey.of(JWK.parse(jwk)), Purpose.of(jwk)));
-            } catch (JOSEException | ParseException e) {
-                throw new IllegalArgumentException(
-                        "token key " + (parsed.size() + 1) + " cannot be used: " + e.getMessage(), e);
+                usable.add(new Trusted(IssuerKey.of(JWK.parse(all.get(i))), purpose));
+            } catch (JOSEException | ParseException | RuntimeException e) {
+                passedOver.append("; ").append(unusable).append(e.getMessage());
             }
         }
-        return List.copyOf(parsed);
+        if (usable.isEmpty() || usable.size() > MAX_KEYS) {
+            throw new IllegalArgumentException(
+                    "there must be 1 to " + MAX_KEYS + " usable token keys, not " + usable.size() + passedOver);
+        }
+        return List.copyOf(usable);
+    }
+
+    /** A secret, or a purpose that cannot be read, is the operator's own mistake, and gets the whole set refused. */
+    private static Purpose purposeOf(Map<String, Object> jwk, String unusable) {
+        if (SECRET_MEMBERS.stream().anyMatch(jwk::containsKey)) {
+            throw new IllegalArgumentException(unusable + "it is secret, and with it a node could mint tokens");
+        }
+        try {
+            return Purpose.of(jwk);
+        } catch (ParseException e) {
+            throw new IllegalArgumentException(unusable + e.getMessage(), e);
+        }
     }
 }

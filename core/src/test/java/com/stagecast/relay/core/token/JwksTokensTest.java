@@ -138,6 +138,24 @@ class JwksTokensTest {
                 .withMessageContaining("'aud' is not a string");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'kty':'OKP','crv':'X25519','use':'enc','x':'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA'}",
+                "{'kty':'EC','crv':'P-384','x':'AAAA','y':'AAAA'}",
+                "{'kty':'RSA','n':'AQAB','e':'AQAB'}",
+                "{'kty':'RSA'}",
+                "{}"
+            })
+    void passesOverAKeyThatIsOfNoUseButNeverASecret(String key) throws Exception {
+        String withIt = minter.jwks().replace("[", "[" + key.replace('\'', '"') + ",");
+
+        assertThat(new JwksTokens(withIt).verify(minter.mint(ANA), NOW_MS)).isEqualTo(ANA);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new JwksTokens(withIt.replace("[", "[" + minter.privateJwk() + ",")))
+                .withMessageContaining("secret");
+    }
+
     @Test
     void throwsNothingElseWhateverIsSigned() {
         byte[] good = """
