@@ -1,5 +1,6 @@
 import type { Status } from "./line.js";
 import { Link } from "./link.js";
+import { notify } from "./notify.js";
 import { RelayError } from "./relay-error.js";
 
 export type ConnectionState = "connecting" | "connected" | "reconnecting" | "ended";
@@ -117,7 +118,8 @@ export abstract class Keeper {
   }
 
   #report(link: Link): void {
-    if (link === this.#current && link.status) this.options.onStatus?.(link.status);
+    const { status } = link;
+    if (link === this.#current && status) notify(() => this.options.onStatus?.(status));
   }
 
   #isEnded(): boolean {
@@ -136,7 +138,7 @@ export abstract class Keeper {
   #setState(state: ConnectionState, cause?: RelayError): void {
     if (state !== this.#state || cause) {
       this.#state = state;
-      this.options.onState?.(state, cause);
+      notify(() => this.options.onState?.(state, cause));
     }
   }
 }

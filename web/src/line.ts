@@ -11,6 +11,8 @@ export interface Status {
   participant: string;
   /** Who holds the floor, or empty. */
   speaker: string;
+  /** For a listener: whether the holder is connected, so that a silence is their own, or is lost. */
+  speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */
   ageMs: number;
   /** Whether another server would carry on unasked if this one died. */

@@ -1,6 +1,7 @@
 import { Gate } from "./gate.js";
 import { Keeper, type Options, type Transport } from "./keeper.js";
 import type { Link } from "./link.js";
+import { notify } from "./notify.js";
 import { SocketPlayer } from "./socket-player.js";
 import { delayMeter, negotiate, peerConnection } from "./webrtc.js";
 
@@ -49,7 +50,8 @@ export class Listener extends Keeper {
   }
 
   protected override onLink(link: Link | undefined): void {
-    this.audio.srcObject = link?.stream ?? null;
-    if (link?.stream) this.#onStream?.(link.stream);
+    const stream = link?.stream;
+    this.audio.srcObject = stream ?? null;
+    if (stream) notify(() => this.#onStream?.(stream));
   }
 }

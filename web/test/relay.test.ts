@@ -63,6 +63,20 @@ test("ffmpeg's speech crosses two cells into a stock player, through a hand-off"
   assert.equal((await fetch(session, { method: "DELETE" })).status, 404);
 });
 
+test("a listener whose callbacks throw still learns of a lost speaker and of the room's end", async (t) => {
+  const room = await studio.room();
+  const ffmpeg = await studio.cast(t, room, "ana", "cell-1-1");
+  const page = await studio.page(t);
+  const told = (what: string) => eventually(what, () => page.evaluate((last) => probe.states.at(-1) === last, what));
+  await page.evaluate((options) => probe.listenClumsily(options), await access(room, "cell-2-1"));
+  await told("speaker connected");
+
+  ffmpeg.kill("SIGKILL");
+  await told("speaker lost");
+  await cluster.run("room", "end", room);
+  await told("ended");
+});
+
 test("a stock player plays on from the standby when its server is killed", async (t) => {
   const room = await studio.room();
   await studio.cast(t, room, "ana", "cell-1-1");

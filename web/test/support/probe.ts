@@ -68,6 +68,20 @@ export class Probe {
     });
   }
 
+  /** Listens with callbacks that all throw, once they have noted what they were told of the speaker and the state. */
+  listenClumsily(options: Options): void {
+    const stumble = (told?: string) => {
+      if (told && this.states.at(-1) !== told) this.states.push(told);
+      throw new Error("thrown by the test");
+    };
+    this.listener = new Listener({
+      ...options,
+      onState: (state) => stumble(state),
+      onStatus: (status) => stumble(`speaker ${status.speakerState}`),
+      onStream: () => stumble(),
+    });
+  }
+
   async speak(options: Options): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
     this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);

@@ -138,6 +138,13 @@ final class BrowserSocket extends SocketHandler implements Client {
                                 room == null || room.floor().pending()
                                         ? ""
                                         : room.floor().speaker())
+                        .put(
+                                "speakerState",
+                                sockets.voice
+                                        .local()
+                                        .speaker(status.room())
+                                        .name()
+                                        .toLowerCase(Locale.ROOT))
                         .put("ageMs", status.ageNs() / 1e6)
                         .put("standby", status.hasStandby())
                         .put("move", status.mustMove())

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -85,6 +86,11 @@ public final class LocalListeners {
 
     public boolean isFeedAlive(long room) {
         return audiences.isFeedAlive(room);
+    }
+
+    public SpeakerState speaker(long room) {
+        Audience audience = audiences.find(room);
+        return audience == null ? SpeakerState.UNKNOWN : audience.broadcast.speaker;
     }
 
     private final class Application implements Admission.Applicant, Handle {
