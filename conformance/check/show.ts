@@ -87,6 +87,7 @@ export class Show {
           checksum: checksum(frame),
           lane: frame.flags & LANE_B,
           brokerEpoch,
+          lifeUs: frame.lifeUs,
           verdict,
         });
       },
