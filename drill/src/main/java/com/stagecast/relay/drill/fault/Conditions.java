@@ -11,6 +11,7 @@ import java.util.TreeSet;
  * @param delayNs added to what it sends
  * @param cutFrom the nodes that it neither hears nor reaches, Raft included
  * @param syncNs how long a sync of its disk takes, or 0 for as long as it really does
+ * @param byteNs how long each byte that it sends takes on its link, or 0 for no time
  */
 public record Conditions(
         double loss,
@@ -21,8 +22,23 @@ public record Conditions(
         boolean flooding,
         Set<String> cutFrom,
         long wallOffsetMs,
-        long syncNs) {
+        long syncNs,
+        long byteNs) {
     public static final Conditions NONE = new Conditions(0, 0, 0, false, false, false, Set.of(), 0, 0);
+
+    /** On a link with no cap. */
+    public Conditions(
+            double loss,
+            double duplicate,
+            long delayNs,
+            boolean deafToServers,
+            boolean muteToListeners,
+            boolean flooding,
+            Set<String> cutFrom,
+            long wallOffsetMs,
+            long syncNs) {
+        this(loss, duplicate, delayNs, deafToServers, muteToListeners, flooding, cutFrom, wallOffsetMs, syncNs, 0);
+    }
 
     /** What a fault does to a victim that runs, given the nodes on the far side of it. */
     static Conditions of(Fault fault, Set<String> outsiders) {
@@ -36,7 +52,8 @@ public record Conditions(
                 kind == Fault.Kind.FLOOD,
                 outsiders,
                 kind == Fault.Kind.CLOCK_STEP ? fault.byNs() / 1_000_000 : 0,
-                kind == Fault.Kind.SLOW_DISK ? fault.byNs() : 0);
+                kind == Fault.Kind.SLOW_DISK ? fault.byNs() : 0,
+                kind == Fault.Kind.CAP ? fault.byNs() : 0);
     }
 
     /** Both at once. */
@@ -52,7 +69,8 @@ public record Conditions(
                 flooding || other.flooding,
                 cuts,
                 wallOffsetMs + other.wallOffsetMs,
-                Math.max(syncNs, other.syncNs));
+                Math.max(syncNs, other.syncNs),
+                Math.max(byteNs, other.byteNs));
     }
 
     public boolean hears(String node) {

@@ -8,7 +8,7 @@ import com.stagecast.relay.server.config.Spelling;
  * @param group the group of rooms that the pick names, or empty
  * @param loss for {@code LOSSY}
  * @param byNs for {@code DELAY} and {@code CLOCK_STEP}; for {@code SLOW_DISK}, the time of one sync; for
- *     {@code CRASH_LOOP}, how long each life lasts
+ *     {@code CRASH_LOOP}, how long each life lasts; for {@code CAP}, the time of one byte
  * @param duplicate for {@code CRASH_LOOP}: the share of its datagrams that a victim sends twice
  * @param forNs how long it will last; a rolling restart is spread over this time
  */
@@ -26,6 +26,8 @@ public record Fault(
         SLOW_DISK,
         LOSSY,
         DELAY,
+        /** What each of the victims' roles sends goes through a slow link with a long queue. */
+        CAP,
         DEAF_TO_SERVERS,
         MUTE_TO_LISTENERS,
         CUT_FROM_OTHER_CELLS,

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,9 @@ final class FaultyRole implements Env, Machine {
     /** Between servers, pings and leases are shorter than this and a frame of speech is longer. */
     private static final int AUDIO_BYTES = 110;
 
+    private static final long LONGEST_QUEUE_NS = Timing.SECOND;
+    private static final int UDP_AND_IP_BYTES = 28;
+
     private final Harness harness;
     private final Role role;
     private final Env host;
@@ -34,6 +38,7 @@ final class FaultyRole implements Env, Machine {
     private final Map<String, long[]> audioSentNs = new HashMap<>();
     private @Nullable Machine machine;
     private @Nullable Flood flood;
+    private long linkFreeNs;
 
     /** Noise can look like audio, but it is the drill that sends it, so it is not held against the role. */
     private boolean sendingNoise;
@@ -113,6 +118,13 @@ final class FaultyRole implements Env, Machine {
         boolean blocked = peer == null ? conditions.muteToListeners() : !conditions.reaches(peer.name());
         if (blocked || happens(conditions.loss())) {
             return;
+        }
+        if (conditions.byteNs() > 0) {
+            if (linkFreeNs - nowNs() > LONGEST_QUEUE_NS) {
+                return;
+            }
+            linkFreeNs = Math.max(linkFreeNs, nowNs()) + (length + UDP_AND_IP_BYTES) * conditions.byteNs();
+            delayNs += Math.max(0, linkFreeNs - nowNs());
         }
         for (int copies = happens(conditions.duplicate()) ? 2 : 1; copies > 0; copies--) {
             if (delayNs == 0) {

@@ -135,6 +135,7 @@ public final class Injector {
             case SLOW_DISK,
                     LOSSY,
                     DELAY,
+                    CAP,
                     DEAF_TO_SERVERS,
                     MUTE_TO_LISTENERS,
                     CUT_FROM_OTHER_CELLS,
@@ -316,7 +317,7 @@ public final class Injector {
 
     private static boolean silences(Kind kind) {
         return switch (kind) {
-            case SLOW_DISK, LOSSY, DELAY, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART, DRAIN -> false;
+            case SLOW_DISK, LOSSY, DELAY, CAP, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART, DRAIN -> false;
             default -> true;
         };
     }

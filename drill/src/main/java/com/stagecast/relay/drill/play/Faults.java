@@ -44,6 +44,9 @@ final class Faults {
             String id = Incident.idOfFault(i);
             boolean afterAck = timed.justAfterAck() && stage.rig.share().directs();
             stage.at(timed.atNs(), afterAck ? () -> probe.write(() -> fire(id, timed)) : () -> fire(id, timed));
+            if (timed.forcesHandoff() && timed.handoffAfterNs() < 0) {
+                forceHandoff(timed, timed.atNs());
+            }
         }
     }
 
@@ -80,13 +83,17 @@ final class Faults {
             timeControl(fault, incident, injection, startNs);
         }
         if (timed.handoffAfterNs() >= 0) {
-            stage.at(
-                    startNs + timed.handoffAfterNs(),
-                    () -> rooms.chair(fault.group()).ifPresent(Chair::force));
+            forceHandoff(timed, startNs);
         }
         if (undone) {
             stage.at(incident.endNs(), () -> undo(fault, incident, injection));
         }
+    }
+
+    private void forceHandoff(TimedFault timed, long startNs) {
+        stage.at(
+                startNs + timed.handoffAfterNs(),
+                () -> rooms.chair(timed.fault().group()).ifPresent(Chair::force));
     }
 
     private void undo(Fault fault, Incident incident, Injection injection) {

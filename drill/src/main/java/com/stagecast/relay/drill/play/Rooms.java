@@ -74,10 +74,7 @@ final class Rooms implements Audience {
     }
 
     private void open(Venue venue, RoomPlan room, Crew crew) {
-        boolean forced = venue.rank() == 0
-                && stage.scenario.faults().stream()
-                        .mapToLong(TimedFault::handoffAfterNs)
-                        .anyMatch(ns -> ns >= 0);
+        boolean forced = venue.rank() == 0 && stage.scenario.faults().stream().anyMatch(TimedFault::forcesHandoff);
         Chair chair = new Chair(
                 stage,
                 control,

@@ -62,6 +62,10 @@ final class Studio {
     void windDown(long keepsSendingNs, Runnable then) {
         recordHandoff();
         changing = true;
+        if (keepsSendingNs == 0 && room.group().turns().holderTalksOn()) {
+            then.run();
+            return;
+        }
         Talker leaving = holder;
         crew.at(crew.stage.nowNs() + leaving.uplinkNs(), () -> {
             leaving.yieldFloor(keepsSendingNs);

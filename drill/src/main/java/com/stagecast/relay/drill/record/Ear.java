@@ -40,6 +40,8 @@ public final class Ear {
     // The last frame of speech, and where it was played. Before the first, a silence begins at the first seat.
     private int lastSlot = -1;
     private int lastOwed;
+    private long lastGrant;
+    private boolean lastWasOwed;
     private long lastPlayedNs;
     private Who lastWho;
     private CellTally lastCell;
@@ -131,6 +133,9 @@ public final class Ear {
         }
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
+        if (hasHeard() && (frame.grant() != lastGrant || (talksOn() && !(isOwed && lastWasOwed)))) {
+            closeHandoffGap(slot, nowNs);
+        }
         if (!hasHeard()) {
             firstCaptureNs = script.captureNs(slot);
             endFirstWait(nowNs, true);
@@ -142,6 +147,8 @@ public final class Ear {
         }
         link.onSpeech(script.captureNs(slot), nowNs);
         lastSlot = slot;
+        lastGrant = frame.grant();
+        lastWasOwed = isOwed;
         lastOwed = Math.max(lastOwed, owed);
         lastPlayedNs = nowNs;
         if (!lastWho.server().equals(who.server())) {
@@ -233,6 +240,20 @@ public final class Ear {
                         Key.ADDRESS_CHANGE_EXTRA_MS, Math.max(0, gapNs - 2 * link.roundTripNs()) / 1e6, toNs, lastWho);
             }
             fromNs = toNs;
+        }
+    }
+
+    private boolean talksOn() {
+        return room.group().turns().holderTalksOn();
+    }
+
+    /** No frame is owed in a hand-off, so the script says which part of a silence was a pause. */
+    private void closeHandoffGap(int slot, long nowNs) {
+        long fromNs = script.captureNs(lastSlot + 1);
+        long toNs = Math.max(fromNs, script.captureNs(slot));
+        long pausesNs = toNs - fromNs - script.speechNs(fromNs, toNs);
+        if (isUndisturbed()) {
+            tally.measure(Key.HANDOFF_GAP_MS, Math.max(0, nowNs - lastPlayedNs - pausesNs) / 1e6, nowNs, lastWho);
         }
     }
 

@@ -15,17 +15,23 @@ import java.util.random.RandomGenerator;
 /**
  * One fault and its time, with every number drawn. A table with {@code repeat} gives several.
  *
- * @param handoffAfterNs when to force a hand-off, counted from the fault's start, or -1
+ * @param handoffAfterNs when to force a hand-off, counted from the fault's start; negative for one before it
  * @param justAfterAck whether it makes a write, and fires as that is acknowledged
  * @param rejoinLimitNs the longest that listeners of a failed cell may take to hear again, or 0 for no limit
  */
 public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean justAfterAck, long rejoinLimitNs) {
+    private static final long NO_HANDOFF = Long.MIN_VALUE;
+
     /** A fault that is never undone stops excusing anything after the time in which the relay must have mended it. */
     private static final long MENDED_NS = 5 * Timing.SECOND;
 
     /** Nor does a leader that is cut off from those whom it leads for, since another can take its place. */
     private static final Set<Kind> MENDED_BY_ANOTHER_LEADER =
             Set.of(Kind.CUT_FROM_CELLS, Kind.CUT_FROM_BROKERS, Kind.CUT_FROM_VOICE_SERVERS, Kind.CUT_FROM_REGISTRY);
+
+    public boolean forcesHandoff() {
+        return handoffAfterNs != NO_HANDOFF;
+    }
 
     public long lastsNs() {
         boolean mended = fault.pick() == Pick.LEADER && MENDED_BY_ANOTHER_LEADER.contains(fault.kind());
@@ -62,8 +68,9 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
                     atNs,
                     fault(in, groups, random),
                     in.has("handoff_after_ms")
-                            ? Draw.read(in, "handoff_after_ms").millisAsNs(random)
-                            : -1,
+                            ? Draw.read(in, "handoff_after_ms", Draw.ZERO, -1000, Table.MAX)
+                                    .millisAsNs(random)
+                            : NO_HANDOFF,
                     in.flag("just_after_ack"),
                     in.secondsAsNs("rejoin_s")));
             atNs += everyS.secondsAsNs(random);
@@ -101,6 +108,7 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
         return switch (kind) {
             case SLOW_DISK -> required(in, "sync_ms", 0, Table.MAX).millisAsNs(random);
             case DELAY -> required(in, "by_ms", 0, Table.MAX).millisAsNs(random);
+            case CAP -> Math.round(8e6 / required(in, "kbit_s", 1, 1e6).next(random));
             case CLOCK_STEP -> required(in, "by_ms", -1e12, 1e12).millisAsNs(random);
             case CRASH_LOOP ->
                 Draw.read(in, "up_s", Draw.of(2), 0.05, Table.MAX).secondsAsNs(random);

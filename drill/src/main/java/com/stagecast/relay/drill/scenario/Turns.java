@@ -9,6 +9,7 @@ import com.stagecast.relay.server.config.Table;
  * @param fast whether the room is created with the fast hand-off
  * @param contested the share of hand-offs in which two speakers are granted the floor at once
  * @param straightBack the share after which the floor returns at once to its last holder
+ * @param holderTalksOn whether a holder talks until its SDK says that the floor is gone, or stops at the request
  * @param nearWrap whether sequences start just below where 16 and 32 bits wrap
  */
 public record Turns(
@@ -18,6 +19,7 @@ public record Turns(
         boolean speakersInDifferentCells,
         double contested,
         double straightBack,
+        boolean holderTalksOn,
         Episode deposedKeepsSending,
         boolean nearWrap) {
     private enum Handoff {
@@ -38,6 +40,7 @@ public record Turns(
                 in.flag("speakers_in_different_cells"),
                 in.share("contested"),
                 in.share("straight_back"),
+                in.flag("holder_talks_on"),
                 in.table("deposed_keeps_sending", Episode::read),
                 in.choice("first_sequence", FirstSequence.ZERO) == FirstSequence.NEAR_WRAP);
         if (turns.speakers == 1 && turns.turnS.max() > 0) {

@@ -57,6 +57,21 @@ class PlayerTest {
     }
 
     @Test
+    void givesTheSilenceAtAHandOffWhoseHolderStopsOrTalksOn() {
+        String turns = SMALL + "speakers = 2\nturn_s = 3\n";
+        assertThat(play(turns).value(Key.HANDOFF_GAP_MS)).isBetween(400.0, 520.0);
+
+        String talksOn = turns + "holder_talks_on = true\n";
+        String capped = fault("cap", "broker", "carrying:match") + "kbit_s = 50\nhandoff_after_ms = -8";
+        Report report = play(talksOn + capped);
+        assertThat(report.value(Key.HANDOFF_GAP_MS)).isBetween(40.0, 200.0);
+        assertThat(report.value(Key.FENCED_FRAMES)).isZero();
+
+        String bothPaused = fault("pause", "broker", "all") + "handoff_after_ms = -2";
+        assertThat(play(talksOn + bothPaused).value(Key.HANDOFF_GAP_MS)).isGreaterThan(2500);
+    }
+
+    @Test
     void chargesTheRelayWithAGapWhenNoBrokerTakesTheSpeakersFrames() {
         Report report = play(SMALL + fault("crash", "broker", "all"));
         assertThat(report.verdict()).isEqualTo(Verdict.FAILED);

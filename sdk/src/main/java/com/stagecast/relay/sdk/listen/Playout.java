@@ -74,9 +74,11 @@ public final class Playout {
         frames++;
         offsetNs = Math.min(offsetNs, frame.captureNs() + Timing.MAX_AGE_NS - Timing.MS - mediaNs);
         long dueNs = mediaNs + offsetNs;
-        if (dueNs < nowNs || frame.hasExpired(dueNs)) {
+        if (dueNs < nowNs) {
             concealedNs += durationNs;
             return MISSED;
+        } else if (frame.hasExpired(dueNs)) {
+            return MISSED; // its speaker's turn is over, so there is nothing to conceal
         }
         soundEndNs = dueNs + durationNs;
         waitedNs += dueNs - nowNs;

@@ -23,6 +23,14 @@ class PlayoutTest {
     }
 
     @Test
+    void soundsNothingPastAHandOffsDeadlineAndConcealsNothingForIt() {
+        Frame cutShort = new Frame(1, 1, true, 0, 20_000, 0, 50_000, Lane.A, 1, new byte[1]);
+
+        assertThat(playout.schedule(cutShort, 10 * MS)).isEqualTo(Playout.MISSED);
+        assertThat(playout.concealedNs()).isZero();
+    }
+
+    @Test
     void growsToFitJitterAndShrinksAfterIt() {
         Random random = new Random(1);
         for (int i = 0; i < 100; i++) {
