@@ -137,6 +137,19 @@ class MachineLoopTest {
     }
 
     @Test
+    void offloadedWorkThatThrowsIsStillHandedBackAndIsCounted() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("owner", LOOPBACK)) {
+            loop.start(_ -> Probe.silent());
+            CompletableFuture<Integer> result = new CompletableFuture<>();
+
+            loop.post(() -> loop.offload(() -> Integer.valueOf("no number"), -1, result::complete));
+
+            assertThat(result.get()).isEqualTo(-1);
+            Probe.await(() -> loop.counters().get("loop_errors_total").value() == 1);
+        }
+    }
+
+    @Test
     void leavesGatheringDatagramsUnreadUntilItsNextTurn() throws Exception {
         int burst = 200;
         try (MachineLoop loop = MachineLoop.bind("gathering", LOOPBACK);

@@ -86,9 +86,12 @@ final class Handshakes {
             knock.claim();
             opening[knock.caller().ordinal()]++;
             if (guests == null || knock.caller() == Caller.NODE) {
-                env.offload(() -> Optional.ofNullable(knock.open()).map(this::identify), finish(knock, onNode));
+                env.offload(
+                        () -> Optional.ofNullable(knock.open()).map(this::identify),
+                        Optional.empty(),
+                        finish(knock, onNode));
             } else if (knock.caller() == Caller.TICKET) {
-                env.offload(() -> Optional.ofNullable(knock.open()), finish(knock, guests::onHello));
+                env.offload(() -> Optional.ofNullable(knock.open()), Optional.empty(), finish(knock, guests::onHello));
             } else {
                 waiting.add(new Waiting(from, id, knock, env.nowNs()));
                 openWaiting(guests);
@@ -107,7 +110,7 @@ final class Handshakes {
         }
         while (!waiting.isEmpty() && tokensAtWorkers() < MAX_TOKENS_AT_WORKERS) {
             Acceptor.Knock knock = waiting.remove().knock();
-            env.offload(() -> Optional.ofNullable(knock.open()), opened -> {
+            env.offload(() -> Optional.ofNullable(knock.open()), Optional.<Acceptor.Hello>empty(), opened -> {
                 lastAtWorkersNs = env.nowNs() - nowNs;
                 finish(knock, guests::onHello).accept(opened);
                 openWaiting(guests);

@@ -63,7 +63,7 @@ public final class Ingest {
         }
         checking++;
         long wallMs = env.wallMs();
-        env.offload(() -> verify(token, wallMs), verified -> {
+        env.offload(() -> verify(token, wallMs), Optional.<Claims>empty(), verified -> {
             checking--;
             Claims claims = verified.orElse(null);
             Room room = claims == null ? null : catalog.room(claims.room());

@@ -91,13 +91,14 @@ final class Speakers implements Guests {
         SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
         long wallMs = env.wallMs();
         checking++;
-        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), check -> {
-            checking--;
-            switch (check) {
-                case SpeakerCheck.Refused(Reason reason) -> refuse(opened.session(), reason);
-                case SpeakerCheck.Accepted accepted -> connect(opened.session(), hello, accepted);
-            }
-        });
+        env.offload(
+                () -> SpeakerCheck.of(context, hello, wallMs), new SpeakerCheck.Refused(Reason.UNAVAILABLE), check -> {
+                    checking--;
+                    switch (check) {
+                        case SpeakerCheck.Refused(Reason reason) -> refuse(opened.session(), reason);
+                        case SpeakerCheck.Accepted accepted -> connect(opened.session(), hello, accepted);
+                    }
+                });
     }
 
     @Override

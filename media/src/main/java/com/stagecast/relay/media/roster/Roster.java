@@ -251,12 +251,14 @@ public final class Roster {
         toSign = new ArrayList<>();
         signing += batch.size();
         List<Supplier<Receipt>> signers = batch.stream().map(this::signer).toList();
-        env.offload(() -> signers.stream().map(Supplier::get).toList(), receipts -> {
+        env.offload(() -> signers.stream().map(Supplier::get).toList(), List.<Receipt>of(), receipts -> {
             signing -= batch.size();
-            env.counters().get("commits_total").add(batch.size());
+            env.counters().get("commits_total").add(receipts.size());
             for (int i = 0; i < batch.size(); i++) {
                 Claim claim = batch.get(i);
-                if (claim.state == Claim.State.SIGNING) {
+                if (claim.state == Claim.State.SIGNING && receipts.isEmpty()) {
+                    refuse(claim, Reason.UNAVAILABLE, "signing");
+                } else if (claim.state == Claim.State.SIGNING) {
                     claim.state = Claim.State.HELD;
                     claim.holder.onCommitted(receipts.get(i));
                 }

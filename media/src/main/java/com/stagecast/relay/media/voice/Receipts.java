@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ public final class Receipts {
     public void check(String token, byte[] receipt, Consumer<Checked> done) {
         long wallMs = env.wallMs();
         long cellMs = clock.nowMs();
-        env.offload(() -> check(token, parse(receipt), wallMs, cellMs), done);
+        Checked failed = new Checked(new Bearer(null, false, 0), 0, null);
+        env.offload(() -> check(token, parse(receipt), wallMs, cellMs), failed, done);
     }
 
     /** Signs for somebody who is here now. A server with too many to sign does not call back. */
@@ -49,11 +51,16 @@ public final class Receipts {
         }
         signing++;
         Receipt.Stamp stamp = stamp(token);
-        env.offload(() -> Receipt.sign(context.identity(), room, participant, generation, stamp), receipt -> {
-            signing--;
-            env.counters().get("renewals_total").increment();
-            done.accept(receipt.toBytes());
-        });
+        env.offload(
+                () -> Optional.of(Receipt.sign(context.identity(), room, participant, generation, stamp)),
+                Optional.<Receipt>empty(),
+                signed -> {
+                    signing--;
+                    signed.ifPresent(receipt -> {
+                        env.counters().get("renewals_total").increment();
+                        done.accept(receipt.toBytes());
+                    });
+                });
     }
 
     Receipt.Stamp stamp(long token) {

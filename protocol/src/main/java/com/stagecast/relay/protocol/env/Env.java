@@ -23,8 +23,25 @@ public interface Env {
 
     /**
      * Runs costly work, which must touch no state of the machine, away from its thread, and then hands the result over
-     * on its thread. The caller bounds how much it has in flight.
+     * on its thread. The caller bounds how much it has in flight, so {@code done} is always called: if the work throws,
+     * with {@code ifItThrows}. The exception then goes on as any bug on the machine's thread does.
      */
+    default <T> void offload(Supplier<T> work, T ifItThrows, Consumer<T> done) {
+        Supplier<Runnable> attempt = () -> {
+            try {
+                T result = work.get();
+                return () -> done.accept(result);
+            } catch (RuntimeException | StackOverflowError bug) { // a parser can overflow on nested input
+                return () -> {
+                    done.accept(ifItThrows);
+                    throw new IllegalStateException("offloaded work failed", bug);
+                };
+            }
+        };
+        offload(attempt, Runnable::run);
+    }
+
+    /** What a host provides for the above. The work must not throw. */
     default <T> void offload(Supplier<T> work, Consumer<T> done) {
         post(() -> done.accept(work.get()));
     }
