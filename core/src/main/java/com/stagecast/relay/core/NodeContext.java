@@ -10,8 +10,14 @@ import java.util.List;
  * What a role is started with. The keys may change while it runs, so ask for them at each use.
  *
  * @param seeds the nodes of the cluster file, this one among them
+ * @param heapBytes the most that the node's process may use, for all of its roles
  */
-public record NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens) {
+public record NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens, long heapBytes) {
+    /** For a role whose memory has no limit. */
+    public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens) {
+        this(env, self, keys, seeds, tokens, Long.MAX_VALUE);
+    }
+
     public Identity identity() {
         return keys.identity();
     }

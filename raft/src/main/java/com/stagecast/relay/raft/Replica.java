@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
@@ -33,9 +34,10 @@ final class Replica {
     /** The state as it was after an entry. */
     record Capture(TermIndex last, ReplicatedState.Snapshot snapshot) {
         byte[] state() throws IOException {
-            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            // It fills pieces and joins them once. A buffer that doubles would need up to three times the state's size.
+            ByteString.Output out = ByteString.newOutput();
             snapshot.writeTo(out);
-            return out.toByteArray();
+            return out.toByteString().toByteArray();
         }
     }
 

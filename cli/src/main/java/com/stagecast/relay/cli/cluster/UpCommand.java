@@ -109,6 +109,11 @@ public final class UpCommand implements Callable<Integer> {
                         + ", and another program has one of them. Stop it, or change " + dir.clusterFile());
             }
         }
+        for (String name : missing) {
+            if (nodes.hasEnded(name)) {
+                spec.commandLine().getErr().println(name + " had ended. Its log's last line: " + nodes.lastWords(name));
+            }
+        }
         if (!missing.isEmpty()) {
             spec.commandLine().getErr().println("Starting " + String.join(", ", missing) + "...");
         }

@@ -2,6 +2,7 @@ package com.stagecast.relay.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -33,7 +34,7 @@ class UpDownTest {
     }
 
     @Test
-    void upAgainFindsItsRoomsAndDownLeavesNothingRunning() throws IOException {
+    void upAgainFindsItsRoomsAndSaysWhyANodeDiedAndDownLeavesNothingRunning() throws IOException {
         assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
                 .as(output)
                 .isZero();
@@ -42,7 +43,13 @@ class UpDownTest {
         assertThat(output).contains("Stopped 5 nodes");
         assertThat(ProcessHandle.current().children()).isEmpty();
 
+        new LocalCluster(new ClusterDir(folder))
+                .start("core-2", Jvm.LIGHT.running(Glutton.class))
+                .onExit()
+                .join();
+
         assertThat(run("up")).as(output).isZero();
+        assertThat(output).containsPattern("core-2 had ended.*OutOfMemoryError").doesNotContain("core-1 had ended");
         assertThat(run("room", "list")).isZero();
         assertThat(output).contains("final");
         assertThat(run("up", "--cells", "2")).isEqualTo(2);
@@ -119,5 +126,12 @@ class UpDownTest {
                         .toArray(String[]::new));
         output = text.toString();
         return status;
+    }
+
+    /** A node that runs out of memory. */
+    static final class Glutton {
+        static void main(String[] args) {
+            System.out.println(new long[1 << 30].length);
+        }
     }
 }

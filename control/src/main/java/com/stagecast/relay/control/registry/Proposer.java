@@ -27,13 +27,15 @@ final class Proposer {
     private final NodeContext context;
     private final Catalog catalog;
     private final ReplicatedLog log;
+    private final Rations rations;
     private final SequencedSet<Command> waiting = new LinkedHashSet<>();
     private final Set<Command> inFlight = new LinkedHashSet<>();
     private int entriesInFlight;
     private long submitAtNs;
     private long announceUntilNs;
 
-    Proposer(NodeContext context, Catalog catalog, ReplicatedLog log) {
+    Proposer(NodeContext context, Catalog catalog, ReplicatedLog log, Rations rations) {
+        this.rations = rations;
         this.context = context;
         this.catalog = catalog;
         this.log = log;
@@ -83,7 +85,9 @@ final class Proposer {
         inFlight.addAll(batch);
         entriesInFlight++;
         context.env().counters().get("registry_log_entries_total").increment();
-        log.submit(Command.toLogEntry(batch), _ -> {
+        Rations.Batch admitted = rations.admit(batch);
+        log.submit(Command.toLogEntry(admitted.commands()), _ -> {
+            rations.settle(admitted);
             entriesInFlight--;
             batch.forEach(inFlight::remove);
             if (entriesInFlight == 0 && waiting.isEmpty() && context.env().nowNs() < announceUntilNs) {

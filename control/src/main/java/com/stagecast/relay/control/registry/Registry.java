@@ -62,7 +62,7 @@ public final class Registry implements Machine, Operations {
         mesh = new Mesh(context, Role.REGISTRY);
         state = new RegistryState(mesh.catalog(), mesh.feed(), new Observer());
         log = opener.open(state);
-        proposer = new Proposer(context, mesh.catalog(), log);
+        proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
         leases = new Leases(env, mesh.catalog(), proposer);
         voters = new Voters(env, state);
         brokers = new BrokerWatch(env, mesh);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.catalog;
 
+import java.util.Map;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -24,6 +25,7 @@ public final class Catalog {
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
     private long version;
+    private long weight;
 
     /** Starts at version 0, which knows only whom to ask for the real catalog. */
     public Catalog(List<Node> seeds) {
@@ -32,6 +34,11 @@ public final class Catalog {
 
     public long version() {
         return version;
+    }
+
+    /** The {@link Weight} of all its records. */
+    public long weight() {
+        return weight;
     }
 
     /** Takes the entry that makes the next version. */
@@ -43,6 +50,7 @@ public final class Catalog {
     /** Replaces everything by the {@link #entries()} of another version. */
     public void restore(long newVersion, List<Entry> entries) {
         List.of(nodes, cells, slots, rooms, removedParticipants, roomsById).forEach(each -> each.clear());
+        weight = 0;
         entries.forEach(this::put);
         version = newVersion;
     }
@@ -134,29 +142,37 @@ public final class Catalog {
 
     private void put(Entry entry) {
         switch (entry) {
-            case Node node -> nodes.put(node.name(), node);
-            case Cell cell -> cells.put(cell.name(), cell);
-            case Slot slot -> slots.put(slot.id(), slot);
-            case RemovedParticipant removed -> removedParticipants.put(removed.key(), removed);
+            case Node node -> put(nodes, node.name(), node);
+            case Cell cell -> put(cells, cell.name(), cell);
+            case Slot slot -> put(slots, slot.id(), slot);
+            case RemovedParticipant removed -> put(removedParticipants, removed.key(), removed);
             case Room room -> {
-                rooms.put(room.name(), room);
+                put(rooms, room.name(), room);
                 roomsById.put(room.id(), room);
             }
             case Entry.Removal removal -> remove(removal);
         }
     }
 
+    private <K, E extends Entry> void put(Map<K, E> table, K key, E entry) {
+        weight += Weight.of(entry) - Weight.of(table.put(key, entry));
+    }
+
     private void remove(Entry.Removal removal) {
         switch (removal.kind()) {
-            case NODE -> nodes.remove(removal.key());
-            case CELL -> cells.remove(removal.key());
-            case REMOVED_PARTICIPANT -> removedParticipants.remove(removal.key());
+            case NODE -> weight -= Weight.of(nodes.remove(removal.key()));
+            case CELL -> weight -= Weight.of(cells.remove(removal.key()));
+            case REMOVED_PARTICIPANT -> weight -= Weight.of(removedParticipants.remove(removal.key()));
             case ROOM -> {
                 Room ended = rooms.remove(removal.key());
                 if (ended != null) {
                     roomsById.remove(ended.id());
                     String prefix = RemovedParticipant.key(ended.id(), "");
-                    removedParticipants.subMap(prefix, ended.id() + "0").clear(); // '0' follows '/'
+                    Collection<RemovedParticipant> barred = removedParticipants
+                            .subMap(prefix, ended.id() + "0") // '0' follows '/'
+                            .values();
+                    weight -= Weight.of(ended) + barred.stream().mapToLong(Weight::of).sum();
+                    barred.clear();
                 }
             }
         }

@@ -1,5 +1,10 @@
 package com.stagecast.relay.core.log;
 
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.List;
+import java.util.Collection;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -9,6 +14,34 @@ public interface ReplicatedState {
     /** The state at one moment, which another thread may write out while commands go on being applied. */
     interface Snapshot {
         void writeTo(OutputStream out) throws IOException;
+
+        /** As {@link Writer#list} would write it, but with no copy of the whole in memory. */
+        static <T> Snapshot ofList(Collection<T> elements, BiConsumer<Writer, T> element) {
+            return stream -> {
+                Writer out = new Writer();
+                stream.write(out.varint(elements.size()).toBytes());
+                for (T each : elements) {
+                    element.accept(out.clear(), each);
+                    stream.write(out.array(), 0, out.length());
+                }
+            };
+        }
+
+        static Snapshot of(Consumer<Writer> part) {
+            return stream -> {
+                Writer out = new Writer();
+                part.accept(out);
+                stream.write(out.array(), 0, out.length());
+            };
+        }
+
+        static Snapshot inTurn(List<Snapshot> parts) {
+            return stream -> {
+                for (Snapshot part : parts) {
+                    part.writeTo(stream);
+                }
+            };
+        }
     }
 
     byte[] apply(byte[] command);

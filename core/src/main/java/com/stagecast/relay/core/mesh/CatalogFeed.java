@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -48,6 +49,7 @@ public final class CatalogFeed {
     private final Collection<Link> links;
     private final Catalog catalog;
     private final CatalogCopy copy;
+    private final Capacities capacities;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
     private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
     private final NavigableMap<Long, Runnable> early = new TreeMap<>(); // overtook the entries up to their key
@@ -60,7 +62,8 @@ public final class CatalogFeed {
         WANT_ENTRIES,
         ENTRIES,
         WANT_PAGES,
-        PAGE
+        PAGE,
+        CAPACITY
     }
 
     /** What has just changed in the catalog: one entry, or anything at all if that is null. */
@@ -83,10 +86,16 @@ public final class CatalogFeed {
         this.links = links;
         catalog = new Catalog(context.seeds());
         copy = new CatalogCopy(env, catalog, this::restore);
+        capacities = new Capacities(context, role, catalog, links);
     }
 
     Catalog catalog() {
         return catalog;
+    }
+
+    /** That of the node with the least, among this one and those that the catalog goes on to. */
+    public Capacity leastCapacity() {
+        return capacities.least();
     }
 
     /** Calls back after each change. */
@@ -110,6 +119,7 @@ public final class CatalogFeed {
     }
 
     long onTick(long now) {
+        capacities.tend(now);
         if (pushedVersion == catalog.version()) {
             return Long.MAX_VALUE;
         }
@@ -166,6 +176,7 @@ public final class CatalogFeed {
                     early.pollFirstEntry().getValue().run();
                 }
             }
+            case CAPACITY -> capacities.onMessage(link, in);
             case PAGE -> {
                 if (Topology.follows(role, link.role())) {
                     copy.onPage(link, in);

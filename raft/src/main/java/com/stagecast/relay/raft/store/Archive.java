@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft.store;
 
+import java.nio.ByteBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -17,10 +18,14 @@ import java.util.zip.CRC32C;
 public record Archive(String group, byte[] configuration, byte[] state, List<byte[]> entries) {
     private static final long MAGIC = 0x5354_4147_4543_5354L; // "STAGECST"
 
+    /** The state may be a large part of the heap, so it is copied only once. */
     public byte[] toBytes() {
-        Writer out = new Writer().u64(MAGIC).u16(DataDirectory.FORMAT);
-        out.text(group).bytes(configuration).bytes(state).list(entries, Writer::bytes);
-        return out.u64(checksum(out.array(), out.length())).toBytes();
+        Writer head = new Writer().u64(MAGIC).u16(DataDirectory.FORMAT);
+        head.text(group).bytes(configuration).varint(state.length);
+        Writer tail = new Writer().list(entries, Writer::bytes);
+        ByteBuffer out = ByteBuffer.allocate(head.length() + state.length + tail.length() + Long.BYTES);
+        out.put(head.array(), 0, head.length()).put(state).put(tail.array(), 0, tail.length());
+        return out.putLong(checksum(out.array(), out.position())).array();
     }
 
     public static Archive read(byte[] bytes) throws IOException {

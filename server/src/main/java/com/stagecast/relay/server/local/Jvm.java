@@ -21,6 +21,8 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
+            // The JVM's last words would go to standard output, which is no node's log.
+            "-XX:+DisplayVMOutputToStderr",
             "-XX:-UsePerfData");
 
     /** For a node under real load. The launcher gives {@code stagecast node} the same collector, headers and compiler. */
@@ -48,7 +50,7 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
                     "-XX:TieredStopAtLevel=1",
                     "-Xms24m",
                     "-Xmn8m",
-                    "-Xmx256m",
+                    "-Xmx1g", // Only a large catalog makes the heap grow.
                     "-Xss512k",
                     // Checking the bytecode of our own jars is a tenth of a start.
                     "-XX:+UnlockDiagnosticVMOptions",

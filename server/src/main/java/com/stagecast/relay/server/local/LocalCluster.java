@@ -104,6 +104,17 @@ public final class LocalCluster implements AutoCloseable {
         return runFolder().resolve(name + ".log");
     }
 
+    /** Whether a node was started from this folder, and has ended though nobody stopped the cluster. */
+    public boolean hasEnded(String name) {
+        return Files.exists(pidFile(name)) && !running().contains(name);
+    }
+
+    /** The last line of a node's log, and where to read more. */
+    public String lastWords(String name) throws IOException {
+        String log = Files.exists(log(name)) ? new String(Files.readAllBytes(log(name)), StandardCharsets.UTF_8) : "";
+        return log.lines().reduce("", (earlier, later) -> later) + " (see " + log(name) + ")";
+    }
+
     /** Waits for the nodes that were started here. Throws, with the cause, if one exits or the time runs out. */
     public void awaitReady(Duration timeout) throws IOException {
         awaitReady(timeout, List.of());
@@ -196,9 +207,7 @@ public final class LocalCluster implements AutoCloseable {
     private void requireAllAlive() throws IOException {
         for (Map.Entry<String, ProcessHandle> each : processes.entrySet()) {
             if (!each.getValue().isAlive()) {
-                Path log = log(each.getKey());
-                String lastWords = Files.readString(log).lines().reduce("", (earlier, later) -> later);
-                throw new IOException(each.getKey() + " exited: " + lastWords + " (see " + log + ")");
+                throw new IOException(each.getKey() + " exited: " + lastWords(each.getKey()));
             }
         }
     }

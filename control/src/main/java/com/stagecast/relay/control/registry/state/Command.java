@@ -33,6 +33,9 @@ public sealed interface Command {
     /** The brokers have promised that the voice which this notice ends is silent within the given time. */
     record Schedule(long fence, long afterNs) implements Command {}
 
+    /** A call that is answered with this message and not applied, since some node lacks the memory for it. */
+    record Refuse(Call call, String message) implements Command {}
+
     /** The first catalog. */
     record Seed(List<Entry> entries) implements Command {}
 
@@ -81,6 +84,10 @@ public sealed interface Command {
                 out.u8(2).u64(nonce).u64(id.getMostSignificantBits()).u64(id.getLeastSignificantBits());
                 WriteFormat.write(out.varint(atMs), write);
             }
+            case Refuse(Call call, String message) -> {
+                write(out.u8(30), call);
+                out.text(message);
+            }
             case Announce(Call call) -> write(out.u8(20), call);
             case Schedule(long fence, long afterNs) -> out.u8(21).varint(fence).varint(afterNs);
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
@@ -106,15 +113,18 @@ public sealed interface Command {
             case 7 -> new Enlist(in.text());
             case 8 -> new Retire(in.choice(Lane.values()), in.varint());
             case 9 -> new Delivered(in.text(), in.varint());
-            case 20 -> {
-                if (in.u8() != 2) {
-                    throw new MalformedException("only a call can be announced");
-                }
-                yield new Announce(readCall(in));
-            }
+            case 20 -> new Announce(readInnerCall(in));
             case 21 -> new Schedule(in.varint(), in.varint());
+            case 30 -> new Refuse(readInnerCall(in), in.text());
             default -> throw new MalformedException("unknown registry command");
         };
+    }
+
+    private static Call readInnerCall(Reader in) {
+        if (in.u8() != 2) {
+            throw new MalformedException("only a call can be announced or refused");
+        }
+        return readCall(in);
     }
 
     private static Call readCall(Reader in) {

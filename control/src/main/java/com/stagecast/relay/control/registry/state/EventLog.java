@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -51,13 +52,13 @@ public final class EventLog {
         forgottenId = id;
     }
 
-    Consumer<Writer> snapshot() {
+    Snapshot snapshot() {
         List<Event> copy = List.copyOf(byId.values());
         long forgotten = forgottenId;
-        return out -> out.varint(forgotten).list(copy, (w, event) -> {
+        return Snapshot.inTurn(List.of(Snapshot.of(out -> out.varint(forgotten)), Snapshot.ofList(copy, (w, event) -> {
             w.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
             w.varint(event.roomId()).text(event.participant()).varint(event.grant());
-        });
+        })));
     }
 
     void restore(Reader in) {

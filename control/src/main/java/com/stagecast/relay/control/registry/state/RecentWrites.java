@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -16,39 +17,66 @@ final class RecentWrites {
     /** Over three minutes at 1,000 writes a second. A count, since members' clocks cannot be trusted to expire them. */
     static final int KEPT = 200_000;
 
-    private final SequencedMap<UUID, Done> byId = new LinkedHashMap<>();
+    /** Bounds their memory when names are long. It is 167 bytes a result, which holds names of 140 bytes in all. */
+    static final int KEPT_BYTES = 32 << 20;
 
-    private record Done(UUID id, long checksum, Result result) {}
+    private final SequencedMap<UUID, Done> byId = new LinkedHashMap<>();
+    private long bytes;
+
+    /** The result is kept as it is written, since a room as an object would take several times as much. */
+    private static final class Done {
+        final UUID id;
+        final long checksum;
+        final byte[] result;
+
+        Done(UUID id, long checksum, Result result) {
+            Writer out = new Writer();
+            Result.write(out, result);
+            this.id = id;
+            this.checksum = checksum;
+            this.result = out.toBytes();
+        }
+    }
 
     boolean has(UUID requestId) {
         return byId.containsKey(requestId);
     }
 
     Result once(Command.Call call, Supplier<Result> apply) {
-        Writer bytes = new Writer();
-        WriteFormat.write(bytes, call.write());
+        Writer write = new Writer();
+        WriteFormat.write(write, call.write());
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes.toBytes());
-        Done done = byId.computeIfAbsent(call.requestId(), id -> new Done(id, checksum.getValue(), apply.get()));
-        if (byId.size() > KEPT) {
-            byId.pollFirstEntry();
+        checksum.update(write.toBytes());
+        Done done = byId.get(call.requestId());
+        if (done != null) {
+            return done.checksum == checksum.getValue()
+                    ? Result.read(new Reader(done.result))
+                    : new Result.Refused(Problem.REQUEST_ID_REUSED, "this request id was used for a different request");
         }
-        return done.checksum() == checksum.getValue()
-                ? done.result()
-                : new Result.Refused(Problem.REQUEST_ID_REUSED, "this request id was used for a different request");
+        Result result = apply.get();
+        add(new Done(call.requestId(), checksum.getValue(), result));
+        while (byId.size() > KEPT || bytes > KEPT_BYTES) {
+            bytes -= byId.pollFirstEntry().getValue().result.length;
+        }
+        return result;
     }
 
-    Consumer<Writer> snapshot() {
-        List<Done> copy = List.copyOf(byId.values());
-        return out -> out.list(copy, (w, done) -> {
-            w.u64(done.id().getMostSignificantBits()).u64(done.id().getLeastSignificantBits());
-            Result.write(w.varint(done.checksum()), done.result());
+    private void add(Done done) {
+        byId.put(done.id, done);
+        bytes += done.result.length;
+    }
+
+    Snapshot snapshot() {
+        return Snapshot.ofList(List.copyOf(byId.values()), (out, done) -> {
+            out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
+            out.varint(done.checksum).raw(done.result);
         });
     }
 
     void restore(Reader in) {
         byId.clear();
+        bytes = 0;
         in.list(r -> new Done(new UUID(r.u64(), r.u64()), r.varint(), Result.read(r)))
-                .forEach(done -> byId.put(done.id(), done));
+                .forEach(this::add);
     }
 }

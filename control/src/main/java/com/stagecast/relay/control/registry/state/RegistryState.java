@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
@@ -120,14 +121,14 @@ public final class RegistryState implements ReplicatedState {
         long version = catalog.version();
         List<Entry> entries = catalog.entries();
         List<FormerVoters> former = List.copyOf(formerVoters);
-        List<Consumer<Writer>> parts =
-                List.of(fences.snapshot(), recentWrites.snapshot(), events.snapshot(), webhooks.snapshot());
-        return stream -> {
-            Writer out = new Writer().u8(Command.FORMAT).varint(version);
-            out.list(entries, Entry::write).list(former, FormerVoters::write);
-            parts.forEach(part -> part.accept(out));
-            stream.write(out.array(), 0, out.length());
-        };
+        return Snapshot.inTurn(List.of(
+                Snapshot.of(out -> out.u8(Command.FORMAT).varint(version)),
+                Snapshot.ofList(entries, Entry::write),
+                Snapshot.ofList(former, FormerVoters::write),
+                Snapshot.of(fences.snapshot()),
+                recentWrites.snapshot(),
+                events.snapshot(),
+                Snapshot.of(webhooks.snapshot())));
     }
 
     @Override
@@ -154,6 +155,8 @@ public final class RegistryState implements ReplicatedState {
         switch (command) {
             case Command.Mark(long nonce) -> observer.onMark(nonce);
             case Command.Call call -> answer(call, false);
+            case Command.Refuse(Command.Call call, String message) ->
+                observer.onResult(call.nonce(), recentWrites.once(call, () -> new Result.Refused(Problem.LIMIT_REACHED, message)));
             case Command.Announce(Command.Call call) -> answer(call, true);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Seed(List<Entry> entries) -> {

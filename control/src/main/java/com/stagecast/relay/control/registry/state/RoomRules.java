@@ -18,7 +18,7 @@ import java.util.List;
 
 /** What each write does to a room. A rule refuses before it publishes anything. */
 final class RoomRules {
-    /** Every node holds the catalog, at about 300 bytes of heap for each room or removed participant. */
+    /** These hold whatever the memory. The leader refuses sooner if some node has too little. */
     static final int MAX_ROOMS = 200_000;
 
     static final int MAX_REMOVED_PARTICIPANTS = 200_000;

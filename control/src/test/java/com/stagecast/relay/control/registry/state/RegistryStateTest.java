@@ -3,6 +3,8 @@ package com.stagecast.relay.control.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.control.ops.RoomInfo;
+import java.util.Collections;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomInfo.Handoff;
@@ -68,6 +70,26 @@ class RegistryStateTest {
 
         assertThat(results).endsWith(first.getFirst(), first.getLast());
         assertThat(state.catalog().version()).isEqualTo(version);
+    }
+
+    @Test
+    void forgetsTheOldestAnswersSoonerWhenTheyAreLong() throws IOException {
+        String name = "r".repeat(128);
+        write(new Write.CreateRoom(name, Collections.nCopies(150, "east"), RoomInfo.Handoff.BARRIER, ""));
+        Command.Call first = call(new Write.RevokeFloor(name));
+        apply(first);
+        int fitting = RecentWrites.KEPT_BYTES / 900;
+
+        for (int i = 0; i < fitting; i++) {
+            write(new Write.RevokeFloor(name));
+        }
+        state = restored(bytesOf(state.snapshot()));
+        assertThat(state.hasAnswered(first.requestId())).isTrue();
+
+        for (int i = 0; i < fitting / 10; i++) {
+            write(new Write.RevokeFloor(name));
+        }
+        assertThat(state.hasAnswered(first.requestId())).isFalse();
     }
 
     @Test

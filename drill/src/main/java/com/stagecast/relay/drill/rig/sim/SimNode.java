@@ -45,6 +45,7 @@ public final class SimNode {
     private @Nullable Life life;
     private @Nullable Machine machine;
     private boolean paused;
+    private long heapBytes = Long.MAX_VALUE;
 
     private record Life(SimProcess process, Harness harness) {}
 
@@ -65,6 +66,11 @@ public final class SimNode {
 
     public Node node() {
         return node;
+    }
+
+    /** What it will believe its memory to be from its next start. */
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
     }
 
     public boolean isAlive() {
@@ -130,7 +136,7 @@ public final class SimNode {
 
     /** Its name and credentials in another process. */
     public NodeContext context(Env env) {
-        return new NodeContext(env, node, new Keyring(provision), seeds, tokens);
+        return new NodeContext(env, node, new Keyring(provision), seeds, tokens, heapBytes);
     }
 
     private Machine build(NodeContext context, Harness harness) {

@@ -1,0 +1,85 @@
+package com.stagecast.relay.control.registry;
+
+import java.util.function.Supplier;
+import java.util.List;
+import java.util.ArrayList;
+import com.stagecast.relay.core.catalog.Weight;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.ops.Write;
+
+/**
+ * Keeps the catalog within what every node can hold. The leader decides, and puts each refusal in the log in the write's
+ * place. So members need not agree on anybody's memory, and a retry gets the same answer at any of them.
+ */
+final class Rations {
+    private final Catalog catalog;
+    private final Supplier<Capacity> least;
+    private long inFlight;
+
+    /** Commands as they go into the log, and the most that they may add to the catalog. */
+    record Batch(List<Command> commands, long growth) {}
+
+    Rations(Catalog catalog, Supplier<Capacity> least) {
+        this.catalog = catalog;
+        this.least = least;
+    }
+
+    /** Their growth counts as taken until the batch is {@linkplain #settle settled}. */
+    Batch admit(List<Command> proposed) {
+        Capacity capacity = least.get();
+        long before = inFlight;
+        List<Command> commands = new ArrayList<>();
+        for (Command command : proposed) {
+            commands.add(command instanceof Command.Call call ? admit(call, capacity) : command);
+        }
+        return new Batch(commands, inFlight - before);
+    }
+
+    void settle(Batch batch) {
+        inFlight -= batch.growth();
+    }
+
+    private Command admit(Command.Call call, Capacity capacity) {
+        long growth = growth(call.write());
+        // Rooms leave an eighth free, so that a full cluster can still remove a participant.
+        long limit = call.write() instanceof Write.RemoveParticipant ? capacity.bytes() : capacity.bytes() / 8 * 7;
+        if (growth > 0 && catalog.weight() + inFlight + growth > limit && !isBoundToFail(call.write())) {
+            return new Command.Refuse(
+                    call,
+                    "the catalog is as large as the memory of " + capacity.node()
+                            + " allows. End some rooms, or give that node a larger heap");
+        }
+        inFlight += growth;
+        return call;
+    }
+
+    private long growth(Write<?> write) {
+        return switch (write) {
+            case Write.CreateRoom create -> Weight.ofRoom(create.room(), create.cells());
+            case Write.AssignCells(String name, List<String> cells) -> {
+                Room room = catalog.room(name);
+                yield Math.max(
+                        0, Weight.ofRoom(name, cells) - Weight.ofRoom(name, room == null ? List.of() : room.cells()));
+            }
+            case Write.RemoveParticipant(String name, String participant) -> {
+                Room room = catalog.room(name);
+                boolean again = room != null && catalog.removedParticipant(room.id(), participant) != null;
+                yield again ? 0 : Weight.ofRemoval(participant);
+            }
+            default -> 0;
+        };
+    }
+
+    /** Such a write is let through, to get the answer that is more to the point. */
+    private boolean isBoundToFail(Write<?> write) {
+        return switch (write) {
+            case Write.CreateRoom create -> catalog.room(create.room()) != null;
+            case Write.AssignCells assign -> catalog.room(assign.room()) == null;
+            case Write.RemoveParticipant remove -> catalog.room(remove.room()) == null;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,47 @@
+package com.stagecast.relay.core.catalog;
+
+import java.util.Comparator;
+import com.stagecast.relay.protocol.wire.Role;
+
+/**
+ * The heaviest catalog, by {@link Weight}, that a node has the memory for. Each of its roles holds one.
+ * docs/sizing.md has the measurements behind these figures.
+ */
+public record Capacity(long bytes, String node) implements Comparable<Capacity> {
+    private static final long MIB = 1 << 20;
+
+    /** Whatever a node says, a cluster may hold this much: about 15,000 rooms. */
+    public static final long LEAST = 8 * MIB;
+
+    public Capacity {
+        bytes = Math.max(LEAST, bytes);
+    }
+
+    /** A quarter of the heap is left for the collector to work in. */
+    public static Capacity of(Node node, long heapBytes) {
+        long reserved = node.roles().stream().mapToLong(Capacity::reserved).sum();
+        long copies = node.roles().stream().mapToLong(Capacity::copies).sum();
+        return new Capacity((heapBytes / 4 * 3 - reserved) / copies, node.name());
+    }
+
+    /** What a role needs with no catalog. The registry's is mostly its events and past answers, and their snapshot. */
+    private static long reserved(Role role) {
+        return MIB
+                * switch (role) {
+                    case REGISTRY -> 288;
+                    case DIRECTORY -> 96;
+                    case VOICE -> 48;
+                    case BRIDGE, BROKER -> 32;
+                };
+    }
+
+    /** A role that has fallen behind holds a second catalog until it is whole. The registry also writes its own out. */
+    private static long copies(Role role) {
+        return role == Role.REGISTRY ? 3 : 2;
+    }
+
+    @Override
+    public int compareTo(Capacity other) {
+        return Comparator.comparingLong(Capacity::bytes).thenComparing(Capacity::node).compare(this, other);
+    }
+}

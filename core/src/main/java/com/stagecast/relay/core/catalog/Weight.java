@@ -1,0 +1,45 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.name.Names;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+
+/**
+ * About how many bytes of heap a record takes in a {@link Catalog}, with its share of the maps. It errs on the high side,
+ * and allows for the 8-byte pointers of the collector that nodes use.
+ */
+public final class Weight {
+    private static final int STRING = 48;
+
+    /** It includes the longest speaker's name, so that no grant ever needs more memory. */
+    private static final int ROOM = 224 + STRING + Names.MAX_BYTES;
+
+    /** The key repeats the name, behind the room's id. */
+    private static final int REMOVAL = 112;
+
+    private static final int NODE = 1024;
+
+    private Weight() {}
+
+    public static long ofRoom(String name, List<String> cells) {
+        return ROOM + of(name) + cells.stream().mapToLong(cell -> Long.BYTES + of(cell)).sum();
+    }
+
+    public static long ofRemoval(String participant) {
+        return REMOVAL + 2 * of(participant);
+    }
+
+    static long of(@Nullable Entry entry) {
+        return switch (entry) {
+            case null -> 0;
+            case Room room -> ofRoom(room.name(), room.cells());
+            case RemovedParticipant removed -> ofRemoval(removed.participant());
+            default -> NODE;
+        };
+    }
+
+    /** One character outside Latin-1 doubles a whole string. */
+    private static long of(String text) {
+        return STRING + (long) text.length() * (text.chars().allMatch(each -> each <= 0xff) ? 1 : 2);
+    }
+}

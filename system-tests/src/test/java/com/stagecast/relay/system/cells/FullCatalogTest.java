@@ -1,0 +1,136 @@
+package com.stagecast.relay.system.cells;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.ArrayList;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.core.catalog.Weight;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Answer;
+
+/** One node has next to no memory, so the cluster may hold only the least catalog that any may. */
+class FullCatalogTest {
+    private static final int FITTING = (int) (Capacity.LEAST / 8 * 7 / Weight.ofRoom(name(0), List.of()));
+
+    private final SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
+
+    @ParameterizedTest
+    @EnumSource(names = {"REGISTRY", "BROKER", "DIRECTORY", "BRIDGE", "VOICE"})
+    void aBurstOfRoomsStopsAtWhatTheSmallestNodeCanHold(Role role) {
+        SimNode small = cluster.nodes(role).getLast();
+        restart(small, 0);
+
+        List<Answer<RoomInfo>> answers = fill();
+
+        assertThat(answers)
+                .filteredOn(answer -> answer instanceof Answer.Failed)
+                .isNotEmpty()
+                .allSatisfy(answer -> assertThat(refusal(answer)).contains("memory of " + small.node().name()));
+        assertThat(catalogs())
+                .allSatisfy(catalog -> assertThat(catalog.weight()).isBetween(Capacity.LEAST * 3 / 4, Capacity.LEAST * 7 / 8))
+                .allSatisfy(catalog -> assertThat(catalog.rooms())
+                        .hasSize((int) answers.stream().filter(Answer.Ok.class::isInstance).count()));
+    }
+
+    @Test
+    void aFullClusterRunsItsShowsAndTakesRoomsAgainOnceThereIsMemory() {
+        SimNode small = cluster.nodes(Role.VOICE).getLast();
+        restart(small, 0);
+        cluster.ok(new Write.CreateRoom("final"));
+        fill();
+        int next = 2 * FITTING;
+        while (cluster.call(new Write.CreateRoom(name(next))) instanceof Answer.Ok) {
+            next++;
+        }
+        Write<RoomInfo> oneMore = new Write.CreateRoom(name(next));
+        Answer<RoomInfo> refused = call("one more", oneMore);
+
+        cluster.ok(new Write.GrantFloor("final", name(1)));
+        cluster.ok(new Write.RemoveParticipant("final", name(2)));
+        assertThat(cluster.call(new Write.CreateRoom("final")))
+                .isInstanceOfSatisfying(
+                        Answer.Failed.class, failed -> assertThat(failed.problem()).isEqualTo(Problem.ALREADY_EXISTS));
+
+        cluster.fleet().kill(small.node());
+        cluster.world().runFor(10 * SECOND);
+        assertThat(refusal(cluster.call(oneMore))).contains(small.node().name());
+
+        restart(small, 1L << 30);
+        for (int retry = 0; retry < 10; retry++) {
+            assertThat(call("one more", oneMore)).isEqualTo(refused);
+        }
+        assertThat(cluster.call(oneMore)).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void endingARoomGivesBackAllThatItTook() {
+        long before = catalogs().getFirst().weight();
+        cluster.ok(new Write.CreateRoom("final"));
+        cluster.ok(new Write.AssignCells("final", List.of(Layout.cellName(0))));
+        cluster.ok(new Write.GrantFloor("final", "ann"));
+        cluster.ok(new Write.RemoveParticipant("final", "bob"));
+        cluster.ok(new Write.RemoveParticipant("final", "bob"));
+        assertThat(catalogs().getFirst().weight()).isGreaterThan(before);
+
+        cluster.ok(new Write.EndRoom("final"));
+
+        assertThat(catalogs()).extracting(Catalog::weight).containsOnly(before);
+    }
+
+    private void restart(SimNode node, long heapBytes) {
+        node.setHeapBytes(heapBytes);
+        cluster.fleet().kill(node.node());
+        cluster.fleet().start(node.node());
+        cluster.world().runFor(6 * SECOND);
+    }
+
+    /** Hundreds are in flight at once, at every member. */
+    private List<Answer<RoomInfo>> fill() {
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+        int count = FITTING + 1000;
+        for (int i = 0; i < count; i++) {
+            cluster.call("room-" + i, new Write.CreateRoom(name(i)), answers::add);
+            cluster.world().runFor(MS / 100);
+        }
+        assertThat(cluster.world().runUntil(() -> answers.size() == count, 10 * SECOND)).isTrue();
+        return answers;
+    }
+
+    private Answer<RoomInfo> call(String requestId, Write<RoomInfo> write) {
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+        cluster.call(requestId, write, answers::add);
+        cluster.world().runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+        return answers.getFirst();
+    }
+
+    private List<Catalog> catalogs() {
+        cluster.world().runFor(SECOND);
+        return cluster.nodes(Role.REGISTRY).stream()
+                .map(member -> member.machine(Registry.class).catalog())
+                .toList();
+    }
+
+    private static String refusal(Answer<RoomInfo> answer) {
+        Answer.Failed<RoomInfo> failed = (Answer.Failed<RoomInfo>) answer;
+        assertThat(failed.problem()).isEqualTo(Problem.LIMIT_REACHED);
+        return failed.message();
+    }
+
+    private static String name(int number) {
+        return "ж%0126d".formatted(number);
+    }
+}
