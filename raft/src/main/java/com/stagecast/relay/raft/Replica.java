@@ -1,18 +1,17 @@
 package com.stagecast.relay.raft;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Entry;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,11 +2,11 @@ package com.stagecast.relay.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;

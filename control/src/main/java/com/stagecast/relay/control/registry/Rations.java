@@ -1,14 +1,14 @@
 package com.stagecast.relay.control.registry;
 
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.ArrayList;
-import com.stagecast.relay.core.catalog.Weight;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Capacity;
-import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Weight;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Keeps the catalog within what every node can hold. The leader decides, and puts each refusal in the log in the write's

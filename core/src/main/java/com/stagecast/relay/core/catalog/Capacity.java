@@ -1,7 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
-import java.util.Comparator;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.Comparator;
 
 /**
  * The heaviest catalog, by {@link Weight}, that a node has the memory for. Each of its roles holds one.
@@ -42,6 +42,8 @@ public record Capacity(long bytes, String node) implements Comparable<Capacity> 
 
     @Override
     public int compareTo(Capacity other) {
-        return Comparator.comparingLong(Capacity::bytes).thenComparing(Capacity::node).compare(this, other);
+        return Comparator.comparingLong(Capacity::bytes)
+                .thenComparing(Capacity::node)
+                .compare(this, other);
     }
 }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.core.catalog;
 
-import java.util.Map;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +171,8 @@ public final class Catalog {
                     Collection<RemovedParticipant> barred = removedParticipants
                             .subMap(prefix, ended.id() + "0") // '0' follows '/'
                             .values();
-                    weight -= Weight.of(ended) + barred.stream().mapToLong(Weight::of).sum();
+                    weight -= Weight.of(ended)
+                            + barred.stream().mapToLong(Weight::of).sum();
                     barred.clear();
                 }
             }

@@ -1,8 +1,8 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.name.Names;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * About how many bytes of heap a record takes in a {@link Catalog}, with its share of the maps. It errs on the high side,
@@ -22,7 +22,9 @@ public final class Weight {
     private Weight() {}
 
     public static long ofRoom(String name, List<String> cells) {
-        return ROOM + of(name) + cells.stream().mapToLong(cell -> Long.BYTES + of(cell)).sum();
+        return ROOM
+                + of(name)
+                + cells.stream().mapToLong(cell -> Long.BYTES + of(cell)).sum();
     }
 
     public static long ofRemoval(String participant) {

@@ -1,13 +1,13 @@
 package com.stagecast.relay.core.log;
 
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
-import java.util.List;
-import java.util.Collection;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** What a {@link ReplicatedLog} keeps the same on every member. It depends on nothing but the commands. */
 public interface ReplicatedState {

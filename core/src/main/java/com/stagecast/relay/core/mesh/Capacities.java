@@ -1,19 +1,19 @@
 package com.stagecast.relay.core.mesh;
 
-import java.util.function.BinaryOperator;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.Collection;
-import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Writer;
-import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.MalformedException;
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * Tells the registry which node has the least memory for the catalog. Each role passes the least that it knows of to the
@@ -44,8 +44,8 @@ final class Capacities {
     /** A node that is down still counts, since it must hold the catalog when it is back. What it said of others does not. */
     Capacity least() {
         return told.values().stream()
-                .filter(each ->
-                        each.link().isUp() || each.capacity().node().equals(each.link().node()))
+                .filter(each -> each.link().isUp()
+                        || each.capacity().node().equals(each.link().node()))
                 .map(Told::capacity)
                 .filter(capacity -> catalog.node(capacity.node()) != null)
                 .reduce(own, BinaryOperator.minBy(Comparator.naturalOrder()));
@@ -67,7 +67,11 @@ final class Capacities {
         Capacity least = least();
         // Members of the registry each hear the others, and would keep an old figure alive between them.
         Capacity news = role == Role.REGISTRY ? own : least;
-        out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.CAPACITY).varint(news.bytes()).text(news.node());
+        out.clear()
+                .choice(Topic.CATALOG)
+                .choice(CatalogFeed.Kind.CAPACITY)
+                .varint(news.bytes())
+                .text(news.node());
         links.stream()
                 .filter(link -> link.isDialed() && tells(role, link.role()))
                 .forEach(link -> link.send(out));

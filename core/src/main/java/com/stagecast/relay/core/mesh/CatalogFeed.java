@@ -1,8 +1,8 @@
 package com.stagecast.relay.core.mesh;
 
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;

@@ -124,7 +124,7 @@ public record StartCache(Path folder) {
                 .redirectOutput(log.toFile());
         // The user's cluster and token are none of its business.
         builder.environment().keySet().removeIf(name -> name.startsWith("STAGECAST_"));
-        builder.environment().put("CLASSPATH", System.getenv(JARS_VARIABLE));
+        builder.environment().compute("CLASSPATH", (_, own) -> System.getenv().getOrDefault(JARS_VARIABLE, own));
         Process training = builder.start();
         var _ = training.onExit()
                 .completeOnTimeout(training, TRAIN_WITHIN_MINUTES, TimeUnit.MINUTES)

@@ -205,7 +205,12 @@ public final class RunningNode implements AutoCloseable {
         AtomicReference<Started<M>> started = new AtomicReference<>();
         loop.start(env -> {
             NodeContext context = new NodeContext(
-                    hooks.env(role, env), config.node(), credentials.keyring(), cluster.seeds(), tokens, Runtime.getRuntime().maxMemory());
+                    hooks.env(role, env),
+                    config.node(),
+                    credentials.keyring(),
+                    cluster.seeds(),
+                    tokens,
+                    Runtime.getRuntime().maxMemory());
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));
             return hooks.machine(role, machine);

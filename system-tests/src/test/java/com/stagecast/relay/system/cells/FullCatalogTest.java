@@ -1,26 +1,27 @@
 package com.stagecast.relay.system.cells;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.ArrayList;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.drill.rig.sim.SimNode;
-import com.stagecast.relay.drill.rig.sim.SimCluster;
-import com.stagecast.relay.drill.rig.Scale;
-import com.stagecast.relay.drill.rig.Layout;
-import com.stagecast.relay.core.catalog.Weight;
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Capacity;
-import com.stagecast.relay.control.registry.Registry;
-import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.ops.RoomInfo;
-import com.stagecast.relay.control.ops.Problem;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Weight;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One node has next to no memory, so the cluster may hold only the least catalog that any may. */
 class FullCatalogTest {
@@ -39,11 +40,13 @@ class FullCatalogTest {
         assertThat(answers)
                 .filteredOn(answer -> answer instanceof Answer.Failed)
                 .isNotEmpty()
-                .allSatisfy(answer -> assertThat(refusal(answer)).contains("memory of " + small.node().name()));
+                .allSatisfy(answer -> assertThat(refusal(answer))
+                        .contains("memory of " + small.node().name()));
         assertThat(catalogs())
-                .allSatisfy(catalog -> assertThat(catalog.weight()).isBetween(Capacity.LEAST * 3 / 4, Capacity.LEAST * 7 / 8))
-                .allSatisfy(catalog -> assertThat(catalog.rooms())
-                        .hasSize((int) answers.stream().filter(Answer.Ok.class::isInstance).count()));
+                .allSatisfy(catalog ->
+                        assertThat(catalog.weight()).isBetween(Capacity.LEAST * 3 / 4, Capacity.LEAST * 7 / 8))
+                .allSatisfy(catalog -> assertThat(catalog.rooms()).hasSize((int)
+                        answers.stream().filter(Answer.Ok.class::isInstance).count()));
     }
 
     @Test
@@ -63,7 +66,8 @@ class FullCatalogTest {
         cluster.ok(new Write.RemoveParticipant("final", name(2)));
         assertThat(cluster.call(new Write.CreateRoom("final")))
                 .isInstanceOfSatisfying(
-                        Answer.Failed.class, failed -> assertThat(failed.problem()).isEqualTo(Problem.ALREADY_EXISTS));
+                        Answer.Failed.class,
+                        failed -> assertThat(failed.problem()).isEqualTo(Problem.ALREADY_EXISTS));
 
         cluster.fleet().kill(small.node());
         cluster.world().runFor(10 * SECOND);
@@ -106,7 +110,8 @@ class FullCatalogTest {
             cluster.call("room-" + i, new Write.CreateRoom(name(i)), answers::add);
             cluster.world().runFor(MS / 100);
         }
-        assertThat(cluster.world().runUntil(() -> answers.size() == count, 10 * SECOND)).isTrue();
+        assertThat(cluster.world().runUntil(() -> answers.size() == count, 10 * SECOND))
+                .isTrue();
         return answers;
     }
 

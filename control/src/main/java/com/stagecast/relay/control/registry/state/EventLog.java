@@ -1,15 +1,13 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** The last room and floor events. An event's id is the catalog version that it describes. */
 public final class EventLog {

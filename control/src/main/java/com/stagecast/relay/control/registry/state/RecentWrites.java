@@ -1,14 +1,13 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 

@@ -1,7 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -12,14 +12,12 @@ import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 
 /** What every member of the registry holds alike: the catalog, and the records that only the registry needs. */
 public final class RegistryState implements ReplicatedState {
@@ -156,7 +154,9 @@ public final class RegistryState implements ReplicatedState {
             case Command.Mark(long nonce) -> observer.onMark(nonce);
             case Command.Call call -> answer(call, false);
             case Command.Refuse(Command.Call call, String message) ->
-                observer.onResult(call.nonce(), recentWrites.once(call, () -> new Result.Refused(Problem.LIMIT_REACHED, message)));
+                observer.onResult(
+                        call.nonce(),
+                        recentWrites.once(call, () -> new Result.Refused(Problem.LIMIT_REACHED, message)));
             case Command.Announce(Command.Call call) -> answer(call, true);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Seed(List<Entry> entries) -> {
