@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
@@ -31,8 +32,6 @@ import java.util.stream.LongStream;
 public final class Peers {
     private static final long REPORT_NS = 200 * Timing.MS;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
-    private static final int MIN_CROWD = Placement.LISTENERS_PER_SERVER / 2;
-
     private final Env env;
     private final Mesh mesh;
     private final Node self;
@@ -128,7 +127,7 @@ public final class Peers {
         return intake;
     }
 
-    /** A room's listeners in this cell, not counting other servers that have only a few. */
+    /** A room's listeners in this cell, not counting other servers of whose listeners it has under 1%. */
     public int listeners(long room) {
         return listenersByRoom.get(room) + crowdsElsewhere.get(room);
     }
@@ -235,13 +234,14 @@ public final class Peers {
                 || before.load().committing() != report.load().committing();
     }
 
+    /** The rooms that have so large a share of this server that all of them fit a report. */
     private Long2IntMap crowds() {
         Long2IntMap crowds = new Long2IntLinkedOpenHashMap();
-        listenersByRoom.long2IntEntrySet().stream()
-                .filter(room -> room.getIntValue() >= MIN_CROWD)
-                .sorted(Comparator.comparingInt(room -> -room.getIntValue()))
-                .limit(Load.MAX_CROWDS)
-                .forEach(room -> crowds.put(room.getLongKey(), room.getIntValue()));
+        for (Long2IntMap.Entry each : Long2IntMaps.fastIterable(listenersByRoom)) {
+            if ((long) each.getIntValue() * Load.MAX_CROWDS >= seatsTaken) {
+                crowds.put(each.getLongKey(), each.getIntValue());
+}
+}
         return crowds;
     }
 

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Picks servers of one cell for a listener. Each room ranks the servers in an order of its own, the same at every door,
- * and uses as many from the top as its size calls for. Among those the pick is random, in proportion to free seats:
+ * and uses as many from the top as its size calls for, and enough to double in. Among those the pick is random, in proportion to free seats:
  * sending everybody to the emptiest would swamp it before its next report.
  */
 public final class Placement {
@@ -46,6 +46,11 @@ public final class Placement {
         int width = width(listeners);
         List<Server> left =
                 width >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room, withSeats, Server::node);
+        long free = 0;
+        for (int i = 0; i < left.size() && free < listeners; i++) {
+            free += left.get(i).freeSeats();
+            width = Math.max(width, i + 1);
+        }
         List<Node> picked = new ArrayList<>(count);
         for (; picked.size() < count && !left.isEmpty(); width--) {
             int among = Math.clamp(width, 1, left.size());
