@@ -72,6 +72,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.cell }} is turning listeners away"}
+      - alert: NoReserve
+        expr: max by (cell) (stagecast_cell_has_reserve) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cell }} has voice servers on fewer than three machines, and keeps no room for losing one"}
       - alert: LoopSaturated
         expr: avg_over_time(stagecast_loop_load_percent[1m]) > 85
         labels: {severity: page}

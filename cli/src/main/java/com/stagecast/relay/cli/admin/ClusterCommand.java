@@ -5,6 +5,8 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Machines;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,7 +56,21 @@ public final class ClusterCommand {
 
     @Command(description = "Show the cells, the broker slots and the nodes.")
     void status(@Mixin Api api) throws IOException {
-        api.run(new Read.GetCluster());
+        ClusterInfo cluster = api.call(new Read.GetCluster());
+        api.print(cluster);
+        for (ClusterInfo.CellInfo cell : cluster.cells()) {
+            long machines = cluster.nodes().stream()
+                    .filter(node ->
+                            node.cell().equals(cell.name()) && node.roles().contains(Role.VOICE))
+                    .map(ClusterInfo.NodeInfo::machine)
+                    .distinct()
+                    .count();
+            if (machines < Machines.FEWEST_FOR_A_RESERVE) {
+                api.note(
+                        "warning: %s keeps no room for the loss of a machine. That takes voice servers on %d, and it has them on %d."
+                                .formatted(cell.name(), Machines.FEWEST_FOR_A_RESERVE, machines));
+            }
+        }
     }
 
     @Command(name = "add-node", description = "Add nodes as the cluster file describes them, or update them from it.")

@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.roster;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
@@ -14,9 +13,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -175,6 +174,10 @@ public final class Peers {
     }
 
     long onTick(long now, boolean feedAlive, boolean committing, Standbys standbys) {
+        if (reportAtNs != 0 && now - reportAtNs >= SILENT_AFTER_NS) {
+            reportAtNs = now + REPORT_NS; // After a stall there is a full socket to read, before any newcomer.
+            stale = true;
+        }
         if (now >= reportAtNs) {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
@@ -240,8 +243,8 @@ public final class Peers {
         for (Long2IntMap.Entry each : Long2IntMaps.fastIterable(listenersByRoom)) {
             if ((long) each.getIntValue() * Load.MAX_CROWDS >= seatsTaken) {
                 crowds.put(each.getLongKey(), each.getIntValue());
-}
-}
+            }
+        }
         return crowds;
     }
 

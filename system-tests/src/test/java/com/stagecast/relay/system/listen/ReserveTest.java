@@ -65,7 +65,8 @@ class ReserveTest {
         soldOut(show, 36);
 
         assertThat(show.nodes(Role.VOICE, 0))
-                .allSatisfy(each -> assertThat(standbysBehind(show, each).values()).containsExactly(6L, 6L));
+                .allSatisfy(
+                        each -> assertThat(standbysBehind(show, each).values()).containsExactly(6L, 6L));
     }
 
     @Test
@@ -92,7 +93,8 @@ class ReserveTest {
         Show show = new Show(Scale.of(1, 3, 40), 5);
         soldOut(show, 120);
 
-        show.cluster.ok(new Write.Drain(Write.Target.NODE, server(show, 0).node().name(), 5000, true));
+        show.cluster.ok(
+                new Write.Drain(Write.Target.NODE, server(show, 0).node().name(), 5000, true));
         show.run(3000);
 
         assertThat(count(server(show, 0), "listeners")).isZero();
