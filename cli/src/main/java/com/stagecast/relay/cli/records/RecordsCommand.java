@@ -182,6 +182,9 @@ public final class RecordsCommand {
         out().println(node + " now holds the records of " + target.group().name() + ". What it had is in " + former
                 + ".");
         out().println("Start every member that the cluster file lists, and the others will copy them.");
+        if (target.group().role() == Role.REGISTRY) {
+            out().println("Every room's floor will then be free. Give each back with 'stagecast floor grant'.");
+        }
     }
 
     private PrintWriter out() {

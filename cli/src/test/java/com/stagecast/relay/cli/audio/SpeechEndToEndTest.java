@@ -45,7 +45,8 @@ class SpeechEndToEndTest {
         run("records", "restore", "--node", "core-2", root.resolve("backup"));
         run("up");
         assertThat(run("records", "status")).contains("core-1,core-2,core-3");
-        assertThat(run("room", "list")).contains("final").doesNotContain("regretted");
+        assertThat(run("room", "list")).contains("final").doesNotContain("regretted", "caster");
+        run("floor", "grant", "final", "caster");
 
         Path heard = root.resolve("heard.opus");
         CompletableFuture<String> listening = CompletableFuture.supplyAsync(

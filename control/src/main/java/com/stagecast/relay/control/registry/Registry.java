@@ -47,6 +47,7 @@ public final class Registry implements Machine, Operations {
     private final Barrier barrier;
     private final BrokerWatch brokers;
     private final Turnstile turnstile;
+    private final LostRemovals lostRemovals;
     private final Warden warden;
     private final CellSurvey survey;
     private final Diagnoses diagnoses;
@@ -68,6 +69,7 @@ public final class Registry implements Machine, Operations {
         brokers = new BrokerWatch(env, mesh);
         barrier = new Barrier(env, mesh, state, voters, brokers, proposer);
         warden = new Warden(mesh.catalog(), brokers, voters, proposer);
+        lostRemovals = new LostRemovals(env, mesh.catalog(), proposer);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
         calls = new Calls(env, state, voters, survey, this::offer);
@@ -87,6 +89,7 @@ public final class Registry implements Machine, Operations {
                 List.of(Duty.toEachCell(Role.DIRECTORY), Duty.toEachNode(Role.REGISTRY), Duty.toEachNode(Role.BROKER)));
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
+        mesh.feed().onKeptRemoval(lostRemovals::onReport);
         mesh.on(Topic.PROPOSAL, this::onProposal);
     }
 
@@ -235,6 +238,11 @@ public final class Registry implements Machine, Operations {
         @Override
         public void onResult(long nonce, Result result) {
             calls.onResult(nonce, result);
+        }
+
+        @Override
+        public void onRecovered() {
+            lostRemovals.onRecovered();
         }
 
         @Override

@@ -136,6 +136,21 @@ public final class Catalog {
         return removed != null && issuedAtMs <= removed.atMs();
     }
 
+    public Collection<RemovedParticipant> removedParticipants() {
+        return Collections.unmodifiableCollection(removedParticipants.values());
+    }
+
+    /** Whether a removal is from an open room, and would bar more than this copy does. */
+    public boolean lacks(RemovedParticipant removed) {
+        RemovedParticipant known = removedParticipants.get(removed.key());
+        return room(removed.room()) != null && (known == null || known.atMs() < removed.atMs());
+    }
+
+    /** Adds a removal that this version lacks because the registry lost it. */
+    public void keep(RemovedParticipant removed) {
+        put(removed);
+    }
+
     public int removedParticipantCount() {
         return removedParticipants.size();
     }

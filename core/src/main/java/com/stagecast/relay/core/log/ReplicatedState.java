@@ -56,4 +56,9 @@ public interface ReplicatedState {
      * at the same place in the log on every member, with the same time.
      */
     default void onRecovered(long wallMs) {}
+
+    /** The same in a log of the first release, whose later entries count on what that release did. */
+    default void onRecoveredByFirstRelease(long wallMs) {
+        onRecovered(wallMs);
+    }
 }

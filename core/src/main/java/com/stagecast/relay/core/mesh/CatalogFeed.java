@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -21,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +52,12 @@ public final class CatalogFeed {
     private final Catalog catalog;
     private final CatalogCopy copy;
     private final Capacities capacities;
+    private final KeptRemovals keptRemovals;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
     private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
     private final NavigableMap<Long, Runnable> early = new TreeMap<>(); // overtook the entries up to their key
     private final Writer out = new Writer();
+    private BiConsumer<Link, RemovedParticipant> onKeptRemoval = (_, _) -> {};
     private long pushedVersion;
     private long pushAtNs;
     private long askAtNs;
@@ -63,7 +67,8 @@ public final class CatalogFeed {
         ENTRIES,
         WANT_PAGES,
         PAGE,
-        CAPACITY
+        CAPACITY,
+        KEPT_REMOVALS
     }
 
     /** What has just changed in the catalog: one entry, or anything at all if that is null. */
@@ -85,8 +90,12 @@ public final class CatalogFeed {
         this.keys = context.keys();
         this.links = links;
         catalog = new Catalog(context.seeds());
-        copy = new CatalogCopy(env, catalog, this::restore);
         capacities = new Capacities(context, role, catalog, links);
+        keptRemovals = new KeptRemovals(catalog, links);
+        copy = new CatalogCopy(env, catalog, (version, entries) -> {
+            keptRemovals.restore(version, entries);
+            onRestored();
+        });
     }
 
     Catalog catalog() {
@@ -103,6 +112,11 @@ public final class CatalogFeed {
         watchers.add(watcher);
     }
 
+    /** For the registry: hears of removals that a node still knows, and that its catalog lacked. */
+    public void onKeptRemoval(BiConsumer<Link, RemovedParticipant> handler) {
+        onKeptRemoval = handler;
+    }
+
     /** For the registry: appends a committed entry. */
     public void publish(Entry entry) {
         Writer bytes = new Writer();
@@ -113,13 +127,18 @@ public final class CatalogFeed {
     /** Replaces the whole catalog, as the registry does from a snapshot. */
     public void restore(long version, List<Entry> entries) {
         catalog.restore(version, entries);
+        onRestored();
+    }
+
+    private void onRestored() {
         sealedEntries.clear();
-        pushedVersion = version;
+        pushedVersion = catalog.version();
         changed(null);
     }
 
     long onTick(long now) {
         capacities.tend(now);
+        keptRemovals.onTick(now);
         if (pushedVersion == catalog.version()) {
             return Long.MAX_VALUE;
         }
@@ -177,6 +196,13 @@ public final class CatalogFeed {
                 }
             }
             case CAPACITY -> capacities.onMessage(link, in);
+            case KEPT_REMOVALS -> {
+                while (in.remaining() > 0) {
+                    if (Entry.read(in) instanceof RemovedParticipant removed) {
+                        onKeptRemoval.accept(link, removed);
+                    }
+                }
+            }
             case PAGE -> {
                 if (Topology.follows(role, link.role())) {
                     copy.onPage(link, in);
@@ -258,6 +284,7 @@ public final class CatalogFeed {
         }
         sealedEntries.add(new Writer().bytes(bytes).raw(seal).toBytes());
         catalog.append(entry);
+        keptRemovals.onAppended(entry);
         changed(entry);
     }
 

@@ -10,6 +10,8 @@ public enum Entry {
     COMMAND,
     /** Changes nothing. A member that has applied it has applied all that was acknowledged before it. */
     BARRIER,
+    /** As {@link #RECOVERED}, under the first release's rules. It is no longer written. */
+    RECOVERED_BY_FIRST_RELEASE,
     /** An operator restored or recovered the group, at the Unix time in the body. */
     RECOVERED;
 
@@ -22,6 +24,10 @@ public enum Entry {
         return switch (in.choice(values())) {
             case COMMAND -> state.apply(in.raw(in.remaining()));
             case BARRIER -> new byte[0];
+            case RECOVERED_BY_FIRST_RELEASE -> {
+                state.onRecoveredByFirstRelease(in.u64());
+                yield new byte[0];
+            }
             case RECOVERED -> {
                 state.onRecovered(in.u64());
                 yield new byte[0];

@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -60,6 +61,9 @@ public sealed interface Command {
         return command instanceof Call call && call.write() instanceof Write.GrantFloor ? new Announce(call) : command;
     }
 
+    /** A running node still knew this removal, which a restore or a recovery had lost. */
+    record Reinstate(RemovedParticipant removed) implements Command {}
+
     static byte[] toLogEntry(List<Command> commands) {
         return new Writer().u8(FORMAT).list(commands, Command::write).toBytes();
     }
@@ -97,6 +101,7 @@ public sealed interface Command {
                 out.u8(6).varint(slot).varint(epoch).text(broker);
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Retire(Lane lane, long version) -> out.u8(8).choice(lane).varint(version);
+            case Reinstate(RemovedParticipant removed) -> Entry.write(out.u8(40), removed);
             case Delivered(String webhook, long event) ->
                 out.u8(9).text(webhook).varint(event);
         }
@@ -116,6 +121,7 @@ public sealed interface Command {
             case 20 -> new Announce(readInnerCall(in));
             case 21 -> new Schedule(in.varint(), in.varint());
             case 30 -> new Refuse(readInnerCall(in), in.text());
+            case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             default -> throw new MalformedException("unknown registry command");
         };
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -72,6 +73,13 @@ public final class Fences {
             fences.remove(fence);
             return fences.isEmpty() ? null : fences;
         });
+    }
+
+    void removeAllOf(Room room) {
+        byRoom.getOrDefault(room.name(), List.of()).stream()
+                .filter(fence -> fence.roomId() == room.id())
+                .toList()
+                .forEach(this::remove);
     }
 
     Consumer<Writer> snapshot() {

@@ -6,6 +6,8 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.CatalogFeed;
@@ -42,6 +44,9 @@ public final class RegistryState implements ReplicatedState {
         void onMark(long nonce);
 
         void onResult(long nonce, Result result);
+
+        /** Acknowledged commands may have been lost. */
+        default void onRecovered() {}
 
         /** Anything may have changed. */
         void onApplied();
@@ -98,9 +103,19 @@ public final class RegistryState implements ReplicatedState {
         return NO_RESULT;
     }
 
-    /** Moves past every version, grant and epoch that the lost part of the log can have handed out. */
     @Override
     public void onRecovered(long wallMs) {
+        leap(wallMs, room -> rooms.freeAfterLoss(room, wallMs));
+        observer.onRecovered();
+    }
+
+    @Override
+    public void onRecoveredByFirstRelease(long wallMs) {
+        leap(wallMs, room -> rooms.regrant(room, wallMs));
+    }
+
+    /** Moves past every version, grant and epoch that the lost part of the log can have handed out. */
+    private void leap(long wallMs, Consumer<Room> newGrant) {
         if (catalog.version() == 0) {
             return;
         }
@@ -110,7 +125,7 @@ public final class RegistryState implements ReplicatedState {
         for (Slot slot : List.copyOf(catalog.slots())) {
             slots.depose(slot.id(), slot.epoch());
         }
-        List.copyOf(catalog.rooms().values()).forEach(room -> rooms.regrant(room, wallMs));
+        List.copyOf(catalog.rooms().values()).forEach(newGrant);
         observer.onApplied();
     }
 
@@ -170,6 +185,7 @@ public final class RegistryState implements ReplicatedState {
             case Command.Enlist(String bridge) -> cluster.enlist(bridge);
             case Command.Retire(Lane lane, long version) ->
                 formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
+            case Command.Reinstate(RemovedParticipant removed) -> rooms.reinstate(removed);
             case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event);
         }
     }

@@ -122,7 +122,22 @@ final class RoomRules {
         }
     }
 
-    /** Gives the floor anew under a higher grant, since listeners may have seen grants that the registry has lost. */
+    void reinstate(RemovedParticipant removed) {
+        if (catalog.lacks(removed) && catalog.removedParticipantCount() < MAX_REMOVED_PARTICIPANTS) {
+            feed.publish(removed);
+        }
+    }
+
+    /**
+     * Frees the floor, since the part of the log that was lost may have taken it from its holder. The room's fences are
+     * from before that part too, and every broker has passed them, so a new one takes their place.
+     */
+    void freeAfterLoss(Room room, long atMs) {
+        fences.removeAllOf(room);
+        grant(room.with(Floor.FREE), "", true, atMs);
+    }
+
+    /** What the first release did in place of {@link #freeAfterLoss}. Only its logs still need it. */
     void regrant(Room room, long atMs) {
         grant(room, room.floor().speaker(), true, atMs);
     }

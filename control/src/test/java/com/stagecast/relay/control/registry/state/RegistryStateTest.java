@@ -170,10 +170,35 @@ class RegistryStateTest {
         state.onRecovered(wallMs);
 
         Floor floor = state.catalog().room("final").floor();
-        assertThat(floor).isEqualTo(new Floor(floor.grant(), "ann", true));
+        assertThat(floor).isEqualTo(new Floor(floor.grant(), "", true));
         assertThat(floor.grant()).isBetween(wallMs * 1000, 1L << 53);
         assertThat(state.catalog().slots()).allMatch(slot -> slot.epoch() > wallMs * 1000);
         assertThat(state.events().after("", 3, 10).missed()).isTrue();
+    }
+
+    @Test
+    void letsNoFenceFromTheBackupOpenAFloorAfterARestore() {
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "ann"));
+        write(new Write.RevokeFloor("final"));
+        long stale = state.fences().oldestOf("final");
+
+        state.onRecovered(1_800_000_000_000L);
+        write(new Write.GrantFloor("final", "bob"));
+        apply(new Command.Pass(stale));
+
+        assertThat(state.catalog().room("final").floor().pending()).isTrue();
+        assertThat(state.fences().oldestOf("final")).isBetween(1_800_000_000_000_000L, 1L << 53);
+    }
+
+    @Test
+    void keepsTheFloorThatTheFirstReleasesRestoreGave() {
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "ann"));
+
+        state.onRecoveredByFirstRelease(1_800_000_000_000L);
+
+        assertThat(state.catalog().room("final").floor().speaker()).isEqualTo("ann");
     }
 
     @Test

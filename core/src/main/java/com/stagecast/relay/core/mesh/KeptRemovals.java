@@ -1,0 +1,96 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Removals of participants that this copy of the catalog had, and that the registry lost in a restore. They stay in force
+ * here without a break, and are reported to the registry until it has published them again.
+ */
+final class KeptRemovals {
+    private static final long REPORT_EVERY_NS = 200 * Timing.MS;
+    private static final int DATAGRAMS_PER_REPORT = 16;
+
+    private final Catalog catalog;
+    private final Collection<Link> links;
+    private final Map<String, RemovedParticipant> unpublished = new LinkedHashMap<>();
+    private final Writer out = new Writer();
+    private long reportAtNs;
+
+    private record Known(Room room, RemovedParticipant removed) {}
+
+    KeptRemovals(Catalog catalog, Collection<Link> links) {
+        this.catalog = catalog;
+        this.links = links;
+    }
+
+    /**
+     * Replaces the catalog by another node's. A removal ends with its room, so it does not pass to a later room of that
+     * name. An earlier one that a restore has brought back takes the same tokens, and gets it.
+     */
+    void restore(long version, List<Entry> entries) {
+        List<Known> known = new ArrayList<>();
+        for (RemovedParticipant removed : catalog.removedParticipants()) {
+            Room room = catalog.room(removed.room());
+            if (room != null) {
+                known.add(new Known(room, removed));
+            }
+        }
+        catalog.restore(version, entries);
+        unpublished.clear();
+        for (Known each : known) {
+            Room room = catalog.room(each.room().name());
+            if (room != null && room.id() <= each.room().id()) {
+                keep(new RemovedParticipant(
+                        room.id(), each.removed().participant(), each.removed().atMs()));
+            }
+        }
+    }
+
+    void onAppended(Entry entry) {
+        if (entry instanceof RemovedParticipant published) {
+            RemovedParticipant ours = unpublished.remove(published.key());
+            if (ours != null) {
+                keep(ours);
+            }
+        } else if (entry instanceof Entry.Removal) {
+            unpublished.values().removeIf(each -> catalog.room(each.room()) == null);
+        }
+    }
+
+    /** It sets no timer, since the mesh ticks for its pings as often. */
+    void onTick(long now) {
+        if (unpublished.isEmpty() || now < reportAtNs) {
+            return;
+        }
+        reportAtNs = now + REPORT_EVERY_NS;
+        Iterator<RemovedParticipant> rest = unpublished.values().iterator();
+        for (int left = DATAGRAMS_PER_REPORT; left > 0 && rest.hasNext(); left--) {
+            out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.KEPT_REMOVALS);
+            // A removal takes at most 150 bytes, far less than half a datagram.
+            while (rest.hasNext() && out.length() < Datagram.MAX_MESSAGE_BYTES / 2) {
+                Entry.write(out, rest.next());
+            }
+            links.stream().filter(link -> link.role() == Role.REGISTRY).forEach(link -> link.send(out));
+        }
+    }
+
+    private void keep(RemovedParticipant removed) {
+        if (catalog.lacks(removed)) {
+            catalog.keep(removed);
+            unpublished.put(removed.key(), removed);
+        }
+    }
+}

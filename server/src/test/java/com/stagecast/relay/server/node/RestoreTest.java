@@ -1,0 +1,185 @@
+package com.stagecast.relay.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.GroupAdmin;
+import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.sdk.Listener;
+import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.local.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A registry is put back to a backup from before a hand-off and a removal, while other nodes keep running. */
+@Timeout(120)
+class RestoreTest {
+    private static final Group REGISTRY = new Group(Role.REGISTRY, "");
+    private static final String ROOM = "final";
+
+    @TempDir
+    Path folder;
+
+    private final Map<String, RunningNode> running = new HashMap<>();
+    private ClusterDir dir;
+
+    @AfterEach
+    void stop() {
+        running.values().forEach(RunningNode::close);
+    }
+
+    /** The witness is the only node that outlives the restore. It is restarted too, once the registry has heard it. */
+    @ParameterizedTest
+    @CsvSource({"cell, broker", "broker, cell"})
+    void opensNoMicrophoneAndLetsNobodyBackIn(String witness, String forgetful) throws Exception {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(FreePorts.forNodes(3), 10)
+                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
+                .add("broker", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
+                .add("cell", host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+        start("core", "broker", "cell");
+        admin(new Write.CreateRoom(ROOM));
+        admin(new Write.GrantFloor(ROOM, "ann"));
+        Archive backup = backUp(layout.nodes().getFirst());
+        String troll = token("troll", ROOM, Claims.Access.LISTENER);
+        admin(new Write.GrantFloor(ROOM, "bob"));
+        admin(new Write.RemoveParticipant(ROOM, "troll"));
+        awaitEveryCopy();
+
+        stop("core", forgetful);
+        Reseed.restore(dir.records("core", Role.REGISTRY), REGISTRY, backup, System.currentTimeMillis());
+        start("core", forgetful);
+
+        assertThat(admin(new Read.GetRoom(ROOM)).toString()).doesNotContain("ann");
+        await(() -> admin(new Read.Diagnose(ROOM, "troll")).toString().contains("Removed at"));
+        assertThat(firstAnswerTo(troll)).isEqualTo(Cause.REMOVED);
+
+        stop(witness);
+        start(witness);
+        assertThat(firstAnswerTo(troll)).isEqualTo(Cause.REMOVED);
+        admin(new Write.GrantFloor(ROOM, "bob"));
+        assertThat(heardOf("ann", "bob")).containsExactly("bob");
+    }
+
+    private Archive backUp(Node member) throws IOException {
+        Keyring keys = new Keyring(dir.keys(member.name()).read(member));
+        try (GroupAdmin admin = new GroupAdmin(keys.identity(), REGISTRY, REGISTRY.membersAmong(List.of(member)))) {
+            return admin.backup();
+        }
+    }
+
+    private Cause firstAnswerTo(String token) throws Exception {
+        CompletableFuture<Cause> answer = new CompletableFuture<>();
+        ListenerEvents events = new ListenerEvents() {
+            @Override
+            public void onFrame(Frame frame) {}
+
+            @Override
+            public void onState(ListenerState state, Cause cause) {
+                if (state != ListenerState.JOINING) {
+                    answer.complete(cause);
+                }
+            }
+        };
+        try (Listener _ = Listener.join(dir.relayUrl(), token, events)) {
+            return answer.get();
+        }
+    }
+
+    /** Both talk until somebody is heard. */
+    private Set<String> heardOf(String one, String other) throws Exception {
+        Set<String> heard = ConcurrentHashMap.newKeySet();
+        try (Speaker first = speaker(one);
+                Speaker second = speaker(other);
+                Listener _ = Listener.join(
+                        dir.relayUrl(),
+                        token("fan", ROOM, Claims.Access.LISTENER),
+                        frame -> heard.add(frame.payload()[0] == 1 ? one : other))) {
+            await(() -> {
+                first.send(new byte[] {1}, 20_000);
+                second.send(new byte[] {2}, 20_000);
+                return !heard.isEmpty();
+            });
+        }
+        return heard;
+    }
+
+    private Speaker speaker(String name) throws IOException {
+        return Speaker.connect(dir.relayUrl(), token(name, ROOM, Claims.Access.SPEAKER), new SpeakerEvents() {});
+    }
+
+    private void awaitEveryCopy() throws Exception {
+        long version = admin(new Read.GetCluster()).version();
+        await(() -> running.values().stream()
+                .flatMap(node -> node.counters().values().stream())
+                .allMatch(role -> role.snapshot().getOrDefault("catalog_version", version) >= version));
+    }
+
+    private void start(String... names) throws Exception {
+        for (String name : names) {
+            running.put(name, RunningNode.start(dir, name, Hooks.NONE));
+        }
+        await(() ->
+                running.values().stream().allMatch(node -> node.whyNotReady().isEmpty()));
+    }
+
+    private void stop(String... names) {
+        List.of(names).forEach(name -> running.remove(name).close());
+    }
+
+    private String token(String name, String room, Claims.Access access) throws IOException {
+        long nowMs = System.currentTimeMillis();
+        return dir.minter().mint(new Claims(name, room, access, nowMs, nowMs + 600_000));
+    }
+
+    /** Tries again while the outcome is open, as it is while the barrier waits for nodes that have just started. */
+    private <A> A admin(Request<A> request) throws IOException {
+        String token = token("operator", "", Claims.Access.ADMIN);
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
+            Answer<A> answer = api.call(request);
+            while (answer instanceof Answer.Failed<A> failed && failed.problem().isRetryable()) {
+                answer = api.call(request);
+            }
+            return ((Answer.Ok<A>) answer).value();
+        }
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(20);
+        }
+    }
+}
