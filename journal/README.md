@@ -20,6 +20,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [How brokers are chosen, fenced and replaced](replacing-brokers.md)
 - [The disk rule: distrust the disk at every start](disk-rule.md)
 - [A leader that cannot work hands over](cut-off-leaders.md)
+- [Operations that cannot silence or unfence a show](safe-operations.md)
 - [Any member answers, from its own log](serving-the-api.md)
 - [The directory: claims under tenures, and batches at two levels](directory.md)
 
