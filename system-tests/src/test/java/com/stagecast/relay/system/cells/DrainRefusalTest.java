@@ -18,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No drain, removal or assignment leaves listeners with nowhere to go, unless it is forced. */
 class DrainRefusalTest {
@@ -79,10 +79,12 @@ class DrainRefusalTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void refusesOneOfTwoDrainsThatReachTheRegistryTogether(int secondMember) {
+    @CsvSource({"0, 0", "0, 1", "0, 2", "1, 2"})
+    void refusesOneOfTwoDrainsThatReachTheRegistryTogether(int firstMember, int secondMember) {
         List<Answer<Write.Change>> answers = new ArrayList<>();
-        send(0, drainOf(ONE), answers);
+        // The leader pauses after each log entry, so both members now catch up by the same one.
+        show.cluster.ok(new Write.PutCell(ONE, 100));
+        send(firstMember, drainOf(ONE), answers);
         send(secondMember, drainOf(TWO), answers);
         show.runFor(2 * SECOND);
 
