@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** What every member of the registry holds alike: the catalog, and the records that only the registry needs. */
 public final class RegistryState implements ReplicatedState {
