@@ -2,7 +2,6 @@ package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.drill.hosts.Merger;
 import com.stagecast.relay.drill.hosts.Plan;
-import com.stagecast.relay.drill.judge.Judge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +29,6 @@ public final class MergeCommand implements Callable<Integer> {
         Plan plan = Plan.read(folder);
         Merger merger = new Merger(plan, records);
         merger.notes().forEach(System.out::println);
-        return output.publish(Judge.judge(plan.scenario(), merger.records(), merger.clockErrorNs()));
+        return output.publish(merger.report());
     }
 }

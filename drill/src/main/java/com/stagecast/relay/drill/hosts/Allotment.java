@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.hosts;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Spelling;
 import java.util.ArrayList;
@@ -11,20 +12,22 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Which host gets which node and which listener. It is a function of the host list and the number of cells, so every
+ * Which host gets which node and which listener. It is a function of the host list and the scenario's scale, so every
  * host works it out alike. Cells are dealt round the regions, and each takes a block of its region's hosts.
  */
 final class Allotment {
     private final HostList list;
+    private final Scale scale;
     private final int cells;
     private final int firstCells;
     private final List<String> regions;
     private final List<List<Host>> listenerSlotsByCell;
 
     /** {@code cells} counts those that the scenario adds later too. */
-    Allotment(HostList list, int firstCells, int cells) {
+    Allotment(HostList list, Scale scale, int cells) {
         this.list = list;
-        this.firstCells = firstCells;
+        this.scale = scale;
+        firstCells = scale.cells();
         this.cells = cells;
         for (Duty duty : List.of(Duty.CORE, Duty.VOICE, Duty.LISTENERS)) {
             if (list.taking(duty).isEmpty()) {
@@ -43,6 +46,9 @@ final class Allotment {
 
     /** Ranks alternate between the lanes, and neighbouring ranks get different hosts, so the lanes share none. */
     Host hostOf(Role role, String cell, int rank) {
+        if (role == Role.VOICE && !scale.servers().perMachine().isEmpty()) {
+            return machineOf(cell, rank);
+        }
         List<Host> pool = switch (role) {
             case REGISTRY, BROKER -> list.taking(Duty.CORE);
             case DIRECTORY, BRIDGE ->
@@ -51,6 +57,18 @@ final class Allotment {
         };
         int usable = role == Role.BROKER ? Math.max(1, pool.size() / 2 * 2) : pool.size();
         return pool.get(rank % usable);
+    }
+
+    /** As the scenario's {@code machines} has it. Replacements go round the same hosts again. */
+    private Host machineOf(String cell, int rank) {
+        List<Host> hosts = block(Duty.VOICE, number(cell));
+        int needed = scale.machineOf(Role.VOICE, scale.voiceServersPerCell() - 1) + 1;
+        if (needed > hosts.size()) {
+            throw new IllegalArgumentException(
+                    "the scenario's machines need %d hosts that take \"voice\" for %s, which has %d"
+                            .formatted(needed, cell, hosts.size()));
+        }
+        return hosts.get(scale.machineOf(Role.VOICE, rank % scale.voiceServersPerCell()));
     }
 
     /** A listener prefers the cell that its number gives, modulo the cells. */

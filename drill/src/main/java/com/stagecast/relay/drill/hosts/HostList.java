@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.drill.access.AccessNetwork;
 import com.stagecast.relay.server.config.Table;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -16,10 +17,11 @@ import java.util.stream.IntStream;
 /**
  * The hosts that an operator lends to a drill.
  *
- * @param firstPort the hosts' clocks use it, and each node the next eight that are free on its host
+ * @param firstPort the hosts' clocks use it and trunks the next two, and each node the next eight that are free on its host
  * @param localShare of the listeners on a host with voice servers, the share that sit on those servers
  * @param asymmetry the share of the best round trip between hosts by which its two directions may differ
- * @param framesPerDatagram for every voice server, or 0 to let each choose
+ * @param framesPerDatagram for every voice server, or 0 to leave it to the scenario
+ * @param trunkBytes the size of the packets in which listeners' datagrams cross between hosts, or 0 if each goes alone
  * @param outside the host whose fault the operator makes, by the fault's number in the order of firing, from 1
  */
 public record HostList(
@@ -28,6 +30,7 @@ public record HostList(
         double localShare,
         double asymmetry,
         int framesPerDatagram,
+        int trunkBytes,
         Map<Integer, String> outside) {
     private static final Pattern RANGE = Pattern.compile("(.*)\\{([0-9]{1,5})\\.\\.([0-9]{1,5})}(.*)");
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
@@ -48,6 +51,11 @@ public record HostList(
     public record Host(String name, String address, int cores, String region, Set<Duty> takes) {
         boolean takes(Duty duty) {
             return takes.contains(duty);
+        }
+
+        /** Some cores are left to the kernel's share of the traffic, and half to any voice servers. */
+        int listenerThreads() {
+            return takes(Duty.LISTENERS) ? Math.max(1, takes(Duty.VOICE) ? cores / 2 : cores * 3 / 4) : 0;
         }
     }
 
@@ -93,6 +101,7 @@ public record HostList(
                 in.share("local_share"),
                 in.number("asymmetry", 1, 1),
                 in.whole("frames_per_datagram", 0, 1, 6),
+                in.whole("trunk_bytes", 0, AccessNetwork.MIN_TRUNK_BYTES, AccessNetwork.MAX_TRUNK_BYTES),
                 outside);
     }
 

@@ -11,10 +11,18 @@ import java.util.List;
  *
  * @param clockErrorNs the most by which its clock can have differed from the reference, at the start or the end
  * @param silences when it could not reach the reference host
+ * @param stalls when it stood still, during the scenario
  * @param played false if it came back from a power cut, and only ran its nodes
  */
 record HostLog(
-        String host, long startMs, long runId, long clockErrorNs, List<HostClock.Span> silences, boolean played) {
+        String host,
+        long startMs,
+        long runId,
+        long clockErrorNs,
+        List<HostClock.Span> silences,
+        List<HostClock.Span> stalls,
+        List<HostMeter.Sample> samples,
+        boolean played) {
     static final String SUFFIX = ".host.json";
     static final String RECORD_SUFFIX = ".record.json.gz";
 

@@ -1,11 +1,13 @@
 package com.stagecast.relay.drill.hosts;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.access.AccessNetwork;
 import com.stagecast.relay.drill.fault.Audience;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
+import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.real.Director;
 import com.stagecast.relay.drill.rig.real.ProcessFleet;
@@ -13,14 +15,17 @@ import com.stagecast.relay.drill.rig.real.RealRig;
 import com.stagecast.relay.drill.rig.real.SwarmShard;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.drill.swarm.Wire;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One host's part of a drill. It knows the whole cluster, and runs and harms only its own nodes. */
 final class HostRig extends RealRig implements Share {
@@ -31,6 +36,7 @@ final class HostRig extends RealRig implements Share {
     private final ProcessFleet fleet;
     private final List<Integer> serverFaultNumbers;
     private volatile List<Node> localServers = List.of();
+    private @Nullable AccessNetwork trunks;
     private int injected;
 
     HostRig(Plan plan, Host self, Parts parts, Director director) throws IOException {
@@ -45,20 +51,31 @@ final class HostRig extends RealRig implements Share {
                 .toList();
     }
 
-    /** Gets ready to play. Call it when the clock is set, just before the start. */
-    void open(Address ip) throws IOException {
-        // Some cores are left to the kernel's share of the traffic, and half to any voice servers.
-        int threads = !self.takes(Duty.LISTENERS)
-                ? 0
-                : Math.max(1, self.takes(Duty.VOICE) ? self.cores() / 2 : self.cores() * 3 / 4);
-        for (int i = 1; i <= threads + 1; i++) {
-            add(new SwarmShard(Swarm.onPorts("clients-" + i, ip), this, SwarmShard.GHOSTS_ON_PORTS, this::steer));
+    /** Gets ready to play. Call it when the clock is set, just before the start. Returns the clients' threads. */
+    List<Swarm> open(Address ip, @Nullable AccessNetwork access) throws IOException {
+        trunks = access;
+        List<Swarm> swarms = new ArrayList<>();
+        // The last thread, which has the large rooms' speakers, keeps its sockets.
+        for (int i = 0; i <= self.listenerThreads(); i++) {
+            String name = "clients-" + (i + 1);
+            Wire line = access != null && i < self.listenerThreads() ? access.line(i) : null;
+            swarms.add(line == null ? Swarm.onPorts(name, ip) : new Swarm(name, line));
+            int ghosts = line == null ? SwarmShard.GHOSTS_ON_PORTS : Integer.MAX_VALUE;
+            add(new SwarmShard(swarms.getLast(), this, ghosts, this::steer));
         }
         injector().copyDisks();
         lookAtLocalServers(List.copyOf(nodes()));
         List<String> awaited = directs() ? awaited() : fleet.starting();
         if (!awaited.isEmpty()) {
             trouble("the cluster was not ready at the start, for want of " + awaited);
+        }
+        at(Player.leadNs(plan.scenario()) + plan.scenario().runNs() - 1, this::checkTrunks);
+        return swarms;
+    }
+
+    private void checkTrunks() {
+        if (trunks != null) {
+            trunks.troubles().forEach(what -> trouble(self.name() + ": " + what));
         }
     }
 

@@ -2,9 +2,12 @@ package com.stagecast.relay.drill.hosts;
 
 import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.access.AccessNetwork;
+import com.stagecast.relay.drill.access.Atlas;
 import com.stagecast.relay.drill.hosts.HostClock.Reading;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.real.Director;
 import com.stagecast.relay.drill.rig.real.Disks;
@@ -33,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one host's part of a {@link Plan}, from starting its nodes to writing its record. */
 public final class HostRun implements Premises {
@@ -91,18 +95,41 @@ public final class HostRun implements Premises {
                 layout, fleet, dir, apiUrls(layout), plan.scenario().seed());
         try (HostClock clock =
                         new HostClock(clockOf(self), clockOf(plan.allotment().director()), runId(), startMs);
+                AccessNetwork access = openAccessNetwork();
                 HostRig rig = new HostRig(plan, self, parts, director)) {
             layout.nodes().forEach(fleet::start);
             progress.accept("%s has started its nodes, %.1f s before the start"
                     .formatted(self.name(), -director.nowNs() / 1e9));
-            (returning ? serve() : play(rig, clock, out, progress)).write(out);
+            (returning ? serve() : play(rig, clock, access, out, progress)).write(out);
         } finally {
             keepLogs(layout.nodes(), fleet, out);
         }
         Disks.remove(dir.path());
     }
 
-    private HostLog play(HostRig rig, HostClock clock, Path out, Consumer<String> progress) throws IOException {
+    private @Nullable AccessNetwork openAccessNetwork() throws IOException {
+        HostList list = plan.hosts();
+        if (list.trunkBytes() == 0) {
+            return null;
+        }
+        Atlas atlas = new Atlas(list.hosts().stream()
+                .map(host -> ip(host).withPort(list.firstPort() + 1))
+                .toList());
+        // Hosts on loopback addresses are one machine, on which only one could have a port for all addresses.
+        int clientPort = clockOf(self).getAddress().isLoopbackAddress() ? 0 : list.firstPort() + 2;
+        return new AccessNetwork(
+                atlas,
+                list.hosts().indexOf(self),
+                clientPort,
+                self.listenerThreads(),
+                list.trunkBytes(),
+                runId(),
+                director::nowNs);
+    }
+
+    private HostLog play(
+            HostRig rig, HostClock clock, @Nullable AccessNetwork access, Path out, Consumer<String> progress)
+            throws IOException {
         // An old reading has drifted, however short its round trip was.
         director.runUntil(SET_CLOCK_NS - 5 * Timing.SECOND);
         clock.forget();
@@ -114,15 +141,29 @@ public final class HostRun implements Premises {
                             + " does not answer; it must run the same plan with the same start");
         }
         director.setZero(first.zeroNs());
-        rig.open(ip(self));
-        Player.play(plan.scenario(), rig, progress)
-                .write(OutputFiles.keepingFormer(out.resolve(self.name() + HostLog.RECORD_SUFFIX)));
+        long leadNs = Player.leadNs(plan.scenario());
+        long overNs = leadNs + plan.scenario().runNs();
+        HostMeter meter;
+        List<HostClock.Span> stalls;
+        try (StallWatch watch = new StallWatch(director::nowNs)) {
+            meter = new HostMeter(rig.open(ip(self), access), access, watch);
+            long periodNs = new Programme(plan.scenario()).periodNs();
+            for (long atNs = leadNs; atNs <= overNs; atNs += periodNs) {
+                director.at(atNs, meter::sample);
+            }
+            Player.play(plan.scenario(), rig, progress)
+                    .write(OutputFiles.keepingFormer(out.resolve(self.name() + HostLog.RECORD_SUFFIX)));
+            stalls = watch.stalls().stream()
+                    .filter(stall -> stall.toNs() > leadNs && stall.fromNs() < overNs)
+                    .toList();
+        }
         clock.forget();
         director.runUntil(plan.endNs() - Timing.SECOND / 2);
         // A host that stays cut off has no clients, so its first reading is all that matters.
         Reading last = Objects.requireNonNullElse(clock.best(), first);
         long errorNs = Math.max(errorNs(first), Math.abs(last.zeroNs() - first.zeroNs()) + errorNs(last));
-        HostLog log = new HostLog(self.name(), startMs, runId(), errorNs, clock.silences(first.zeroNs()), true);
+        HostLog log = new HostLog(
+                self.name(), startMs, runId(), errorNs, clock.silences(first.zeroNs()), stalls, meter.samples(), true);
         director.runUntil(plan.endNs());
         return log;
     }
@@ -131,7 +172,7 @@ public final class HostRun implements Premises {
     private HostLog serve() {
         HostClock.Span outage = new HostClock.Span(0, director.nowNs());
         director.runUntil(plan.endNs());
-        return new HostLog(self.name(), startMs, runId(), 0, List.of(outage), false);
+        return new HostLog(self.name(), startMs, runId(), 0, List.of(outage), List.of(), List.of(), false);
     }
 
     private long errorNs(Reading reading) {
@@ -159,7 +200,7 @@ public final class HostRun implements Premises {
     @Override
     public void describe(List<Node> nodes) throws IOException {
         int cores = self.takes(HostList.Duty.LISTENERS) ? self.cores() / 2 : self.cores();
-        ClusterFile file = clusterFile(nodes, plan.hosts().framesPerDatagram(), cores);
+        ClusterFile file = clusterFile(nodes, plan.framesPerDatagram(), cores);
         SafeFiles.writePublic(dir.clusterFile(), file.toToml());
     }
 
@@ -177,7 +218,8 @@ public final class HostRun implements Premises {
     }
 
     private void requireEnoughFiles() {
-        long needed = plan.listeners().getOrDefault(self.name(), 0L) + SPARE_FILES;
+        long sockets = plan.hosts().trunkBytes() > 0 ? 0 : plan.listeners().getOrDefault(self.name(), 0L);
+        long needed = sockets + SPARE_FILES;
         if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 && system.getMaxFileDescriptorCount() < needed) {
             throw new IllegalArgumentException("%s needs %d open files for its listeners, and may have %d (ulimit -Hn)"

@@ -2,9 +2,12 @@ package com.stagecast.relay.drill.hosts;
 
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.hosts.HostList.Host;
+import com.stagecast.relay.drill.judge.Judge;
+import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Incident;
+import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,9 +23,13 @@ import java.util.stream.Stream;
 
 /** Gathers the hosts' records for the judge, and checks that together they are one whole run of the plan. */
 public final class Merger {
+    /** The limits of time. Order, fencing and records are not among them, since no stall excuses those. */
+    private static final List<Key> TIMED = List.of(
+            Key.GAP_MS, Key.LATENCY_P99_MS, Key.DELIVERED, Key.DELIVERED_WORST_LISTENER, Key.REJOIN_S, Key.PLAYED_LATE);
+
     private final Plan plan;
     private final Map<String, HostLog> logs = new LinkedHashMap<>();
-    private final List<HostRecord> records = new ArrayList<>();
+    private final Map<String, HostRecord> records = new LinkedHashMap<>();
     private final List<String> troubles = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
 
@@ -50,11 +57,51 @@ public final class Merger {
         for (int number = 1; number <= plan.scenario().faults().size(); number++) {
             check(number, plan.scenario().faults().get(number - 1));
         }
+        logs.values().forEach(this::noteStalls);
+    }
+
+    /**
+     * The verdict rests on every host. If some stalled, the limits of time are given once more, as the listeners of the
+     * other hosts saw them. A stall of a server's host is a fault like any other, and is never left out.
+     */
+    public Report report() {
+        Report all = Judge.judge(plan.scenario(), records(), clockErrorNs());
+        Map<String, Double> details = new LinkedHashMap<>(all.details());
+        details.putAll(RigFigures.of(logs.values()));
+        // The speakers' host has the record of who held the floor, without which nothing can be judged.
+        String director = plan.allotment().director().name();
+        List<HostRecord> steady = logs.values().stream()
+                .filter(log ->
+                        log.played() && (log.stalls().isEmpty() || log.host().equals(director)))
+                .map(log -> records.get(log.host()))
+                .toList();
+        details.put("hosts_stalled", (double)
+                logs.values().stream().filter(log -> !log.stalls().isEmpty()).count());
+        if (steady.size() < records.size() && !steady.isEmpty()) {
+            Report rest = Judge.judge(plan.scenario(), steady, clockErrorNs());
+            Stream.concat(Stream.of(Key.LISTENERS_PEAK), TIMED.stream())
+                    .filter(rest.values()::containsKey)
+                    .forEach(key -> details.put(key.word() + Report.ON_STEADY_HOSTS, rest.value(key)));
+            details.put("client_lag_ms" + Report.ON_STEADY_HOSTS, rest.details().getOrDefault("client_lag_ms", 0.0));
+        }
+        return all.withDetails(details);
+    }
+
+    private void noteStalls(HostLog log) {
+        long leadNs = Player.leadNs(plan.scenario());
+        log.stalls().stream()
+                .max(Comparator.comparingLong(stall -> stall.toNs() - stall.fromNs()))
+                .ifPresent(longest -> notes.add("%s: stalls %d, the longest %.0f ms from %.1f s"
+                        .formatted(
+                                log.host(),
+                                log.stalls().size(),
+                                (longest.toNs() - longest.fromNs()) / 1e6,
+                                (longest.fromNs() - leadNs) / 1e9)));
     }
 
     /** The first of them carries whatever was wrong with the run as a whole, which makes it void. */
     public List<HostRecord> records() {
-        List<HostRecord> all = new ArrayList<>(records);
+        List<HostRecord> all = new ArrayList<>(records.values());
         all.set(0, all.getFirst().withTroubles(troubles));
         return all;
     }
@@ -70,7 +117,7 @@ public final class Merger {
                 .reduce(0L, Long::sum);
     }
 
-    /** When the operator's faults really happened. */
+    /** When the operator's faults really happened, and which hosts stalled. */
     public List<String> notes() {
         return notes;
     }
@@ -85,7 +132,7 @@ public final class Merger {
             throw new IllegalArgumentException("there are two records from " + log.host());
         }
         if (log.played()) {
-            records.add(HostRecord.read(file.resolveSibling(log.host() + HostLog.RECORD_SUFFIX)));
+            records.put(log.host(), HostRecord.read(file.resolveSibling(log.host() + HostLog.RECORD_SUFFIX)));
         }
     }
 
@@ -95,7 +142,7 @@ public final class Merger {
         if (victim != null) {
             checkOutside(name, timed, victim);
         } else if (timed.fault().target() != Fault.Target.SPEAKER) {
-            Set<List<String>> picks = records.stream()
+            Set<List<String>> picks = records.values().stream()
                     .flatMap(record -> record.incidents().stream())
                     .filter(incident ->
                             incident.id().equals(name) && !incident.victims().isEmpty())

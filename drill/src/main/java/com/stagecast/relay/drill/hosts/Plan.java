@@ -47,8 +47,7 @@ public final class Plan {
         long added = scenario.events().stream()
                 .filter(event -> event.action() instanceof Event.AddCell)
                 .count();
-        allotment =
-                new Allotment(hosts, scenario.scale().cells(), scenario.scale().cells() + (int) added);
+        allotment = new Allotment(hosts, scenario.scale(), scenario.scale().cells() + (int) added);
         hosts.outside().forEach(this::checkOutside);
     }
 
@@ -80,6 +79,13 @@ public final class Plan {
 
     Allotment allotment() {
         return allotment;
+    }
+
+    /** For every voice server, or 0 to let each choose. The host list overrules the scenario. */
+    int framesPerDatagram() {
+        return hosts.framesPerDatagram() > 0
+                ? hosts.framesPerDatagram()
+                : scenario.scale().servers().framesPerDatagram();
     }
 
     /** Tells one run of this plan from any other run of any plan. */

@@ -28,6 +28,9 @@ public record Report(
         List<Aftermath> incidents,
         List<Moment> timeline,
         Map<String, Long> counters) {
+    /** Ends the name of a detail that gives a key again, without the listeners of hosts that stalled. */
+    public static final String ON_STEADY_HOSTS = "_on_steady_hosts";
+
     /** A fault or an event, and the worst that listeners heard near it. */
     public record Aftermath(Incident incident, Map<Key, Double> values) {}
 
@@ -47,6 +50,10 @@ public record Report(
             Map<String, Double> gapMs,
             Map<String, Double> lossyGapMs,
             Map<String, Double> rejoinS) {}
+
+    public Report withDetails(Map<String, Double> others) {
+        return new Report(scenario, verdict, problems, values, witnesses, others, cells, incidents, timeline, counters);
+    }
 
     /** A key's value, or NaN if it was not measured. */
     public double value(Key key) {

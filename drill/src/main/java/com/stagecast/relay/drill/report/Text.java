@@ -41,6 +41,7 @@ final class Text {
                         Report.show(report.value(Key.DELIVERIES)),
                         Report.show(report.details().getOrDefault("listeners_with_own_datagrams", 0.0)),
                         Report.show(report.details().getOrDefault("listeners_across_a_network_hop", 0.0))));
+        describeHosts(report.details());
         double soundCheck = report.details().getOrDefault("frames_in_sound_check", 0.0);
         if (soundCheck > 0) {
             line("A sound check of " + Report.show(soundCheck) + " frames came first, and was not timed.");
@@ -54,6 +55,23 @@ final class Text {
                         report.scenario().name(),
                         report.scenario().seed()));
         return out.toString();
+    }
+
+    private void describeHosts(Map<String, Double> details) {
+        if (details.containsKey("datagrams_in_trunks")) {
+            line(
+                    "Between hosts they travelled in trunks, which lost %s of them and took up to %s ms. Both count against the relay."
+                            .formatted(
+                                    Report.show(details.getOrDefault("lost_in_trunks", 0.0)),
+                                    Report.show(details.getOrDefault("trunk_delay_ms", 0.0))));
+        }
+        String steady = details.entrySet().stream()
+                .filter(detail -> detail.getKey().endsWith(Report.ON_STEADY_HOSTS))
+                .map(detail -> detail.getKey().replace(Report.ON_STEADY_HOSTS, " ") + Report.show(detail.getValue()))
+                .collect(Collectors.joining(", "));
+        if (!steady.isEmpty()) {
+            line("Without the listeners of hosts that stalled: " + steady + ".");
+        }
     }
 
     private void explain(Report report) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.rig;
 
 import com.stagecast.relay.drill.fault.DelayLine;
 import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.drill.swarm.Delaying;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -16,7 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Device} on any {@link Port}. It is the SDK's {@link Env}, and the port's {@link Machine}. */
-public final class LinkedDevice implements Device, Env, Machine {
+public final class LinkedDevice implements Device, Env, Machine, Delaying {
     /** About what a socket of the default size holds. */
     private static final int BUFFER_DATAGRAMS = 256;
 
@@ -44,6 +45,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     private long extraDelayNs;
     private boolean exchangingKeys;
     private boolean closed;
+    private long delayNs;
 
     public LinkedDevice(Port port, Timer clock, long seed, LinkModel model, long wallOffsetMs, Watcher watcher) {
         this.port = port;
@@ -113,6 +115,7 @@ public final class LinkedDevice implements Device, Env, Machine {
     public void onDatagram(Address from, Reader datagram) {
         long nowNs = clock.nowNs();
         int type = typeOf(datagram);
+        delayNs = Long.MAX_VALUE;
         if (down.losses.loses(nowNs) || down.happens(extraLoss)) {
             watcher.onLost(true, type, nowNs);
             return;
@@ -123,11 +126,19 @@ public final class LinkedDevice implements Device, Env, Machine {
         for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
             long dueNs = down.dueNs(afterStallNs(nowNs)) + extraDelayNs;
             if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
+                delayNs = 0;
                 deliver(from, datagram);
-            } else if (!inbound.hold(dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
+            } else if (inbound.hold(dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
+                delayNs = Math.clamp(dueNs - nowNs, 0, delayNs);
+            } else {
                 watcher.onLost(true, type, nowNs);
             }
         }
+    }
+
+    @Override
+    public long delayNs() {
+        return delayNs;
     }
 
     @Override

@@ -2,9 +2,6 @@ package com.stagecast.relay.drill.swarm;
 
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Affinity;
-import com.stagecast.relay.host.linux.Epoll;
-import com.stagecast.relay.host.linux.Messages;
-import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Machine;
@@ -14,12 +11,12 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Runs many thousands of simulated clients on one thread, each at a UDP address of its own. Everything but {@link
@@ -30,15 +27,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Swarm extends Loop {
     private static final Address FIRST_LOOPBACK_IP = Address.ipv4(0x7f010001, 0);
-    private static final int SHARED_IPS = 0xfe0000;
-    private static final int SHARED_BUFFER_BYTES = 64 << 20;
-    private static final int MAX_BATCHES = 16;
     private static final long TIMERS_YIELD_NS = 10 * Timing.MS;
     private static final long FRESH_NS = 5 * Timing.MS;
     private static final long CHORES_FOR_NS = Timing.MS;
-
-    /** The key is the client's IPv4 address on a shared socket, and otherwise its socket's descriptor. */
-    record Place(Socket socket, int key, Address address) {}
 
     private record Chore(long askedNs, Runnable work) {}
 
@@ -46,10 +37,7 @@ public final class Swarm extends Loop {
     private final Queue<Chore> chores = new ArrayDeque<>();
 
     private final Random random = new Random();
-    private final Messages inbox = new Messages();
-    private final Messages outbox = new Messages();
-    private final byte[] datagram = new byte[Datagram.MAX_BYTES];
-    private final Reader reader = new Reader(datagram);
+    private final Reader reader = new Reader(new byte[0]);
     private final Int2ObjectMap<SwarmClient> clientsByKey = new Int2ObjectOpenHashMap<>();
     private final TimerWheel timers = new TimerWheel(nowNs());
     private final AtomicLong worstLagNs = new AtomicLong();
@@ -58,30 +46,18 @@ public final class Swarm extends Loop {
     private final Counter refused = counters().dropped("send_refused");
     private final Counter unclaimed = counters().dropped("no_such_client");
     private final Counter kernelDrops = counters().dropped("kernel_receive_buffer");
-    private final Epoll epoll;
+    private final Wire wire;
+    private final Wire.Receiver receiver = new Dispatcher();
+    private final Consumer<SwarmClient> onTimer = this::onTimer;
 
-    /** The address of every client, or the first of the range that they take theirs from. */
-    private final Address local;
-
-    private final boolean shared;
-    private final Socket first;
-    private final int firstPortNumber;
-    private int addressesUsed;
     private long drainedNs = nowNs();
 
     /** All that had arrived by this time has been read; 0 if this turn could not read it all. */
     private long emptyNs;
 
-    private Swarm(String name, Epoll epoll, Address local, boolean shared) throws IOException {
+    public Swarm(String name, Wire wire) throws IOException {
         super(name);
-        this.epoll = epoll;
-        this.local = local.withPort(0);
-        this.shared = shared;
-        first = openSocket();
-        firstPortNumber = first.localAddress().port();
-        if (shared) {
-            first.requestBuffers(SHARED_BUFFER_BYTES);
-        }
+        this.wire = wire;
         post(this::takePrecedence); // or a node's audio threads on this host would crowd it out
         startThread();
     }
@@ -96,12 +72,12 @@ public final class Swarm extends Loop {
      * own port, so several may use the same range.
      */
     public static Swarm onRange(String name, Address firstIp) throws IOException {
-        return new Swarm(name, new Epoll(), firstIp, true);
+        return new Swarm(name, new SharedSocket(firstIp));
     }
 
     /** For servers anywhere: each client has its own socket on this address, so the limit on open files applies. */
     public static Swarm onPorts(String name, Address ip) throws IOException {
-        return new Swarm(name, new Epoll(), ip, false);
+        return new Swarm(name, new OwnSockets(ip));
     }
 
     /** For any thread: keeps this swarm on one core, so that the scheduler cannot put two busy ones together. */
@@ -136,9 +112,14 @@ public final class Swarm extends Loop {
         return worstChoreWaitNs.getAndSet(0);
     }
 
-    /** For any thread: datagrams that were lost because this swarm read its shared socket too slowly. */
+    /** For any thread: datagrams that were lost because this swarm read them too slowly. */
     public long kernelDrops() {
         return kernelDrops.value();
+    }
+
+    /** For any thread: how many datagrams have come. */
+    public long received() {
+        return received.value();
     }
 
     Random random() {
@@ -150,62 +131,35 @@ public final class Swarm extends Loop {
     }
 
     /** Gives the client an address that no other has. */
-    Place place(SwarmClient client) {
-        Place place = shared ? nextIp() : nextSocket();
+    Wire.Place place(SwarmClient client) {
+        Wire.Place place = wire.place(receiver);
         clientsByKey.put(place.key(), client);
         return place;
     }
 
-    private Place nextIp() {
-        int ip = (int) local.low() + addressesUsed++ % SHARED_IPS;
-        return new Place(first, ip, Address.ipv4(ip, firstPortNumber));
-    }
-
-    private Place nextSocket() {
-        try {
-            Socket socket = openSocket();
-            return new Place(socket, socket.fd(), socket.localAddress());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-        }
-    }
-
-    void vacate(Place place) {
+    void vacate(Wire.Place place) {
         clientsByKey.remove(place.key());
-        if (!shared) {
-            place.socket().close();
-        }
+        wire.vacate(place);
     }
 
-    void send(Place from, Address to, byte[] bytes, int length) {
-        Socket socket = from.socket();
-        if (length > Datagram.MAX_BYTES || (socket.isIpv4() && !to.isIpv4())) {
-            refused.increment();
-            return;
-        }
-        outbox.add(to, socket.isIpv4(), bytes, 0, length);
-        if (shared) {
-            outbox.sendLastFrom(from.key());
-        }
-        if (!shared || outbox.count() == Messages.CAPACITY) {
-            refused.add(outbox.send(socket));
-        }
+    void send(Wire.Place from, Address to, byte[] bytes, int length) {
+        refused.add(length > Datagram.MAX_BYTES ? 1 : wire.send(from, to, bytes, length));
     }
 
     @Override
     protected long turn() {
         long startNs = nowNs();
-        boolean drained = shared ? receive(first.fd()) : receiveFromAll();
+        boolean drained = wire.receive(receiver);
         emptyNs = drained ? startNs : 0;
         runPosted();
         // Timers give way briefly, so that silence is not judged while its end is waiting in the socket.
         if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
-            timers.expire(nowNs(), this::onTimer);
+            timers.expire(nowNs(), onTimer);
         }
         if (drained) {
             runChores();
         }
-        refused.add(outbox.send(first));
+        refused.add(wire.flush());
         long endNs = nowNs();
         worstLagNs.accumulateAndGet(endNs - drainedNs, Math::max);
         if (!drained) {
@@ -224,54 +178,12 @@ public final class Swarm extends Loop {
         }
     }
 
-    private boolean receiveFromAll() {
-        for (int batch = 0; batch < MAX_BATCHES; batch++) {
-            int ready = epoll.poll();
-            for (int i = 0; i < ready; i++) {
-                int fd = epoll.readyFd(i);
-                if (clientsByKey.containsKey(fd)) { // or it has been closed since, and may now be another thread's
-                    receive(fd);
-                }
-            }
-            if (ready < Epoll.CAPACITY) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns whether the socket is empty. */
-    private boolean receive(int fd) {
-        for (int batch = 0; batch < MAX_BATCHES; batch++) {
-            int count = inbox.receive(fd);
-            received.add(count);
-            for (int i = 0; i < count; i++) {
-                SwarmClient client = clientsByKey.get(shared ? inbox.localIp(i) : fd);
-                Machine machine = client == null ? null : client.machine();
-                int length = inbox.read(i, datagram);
-                if (client == null || machine == null || length < 0) {
-                    unclaimed.increment();
-                } else {
-                    deliver(machine, inbox.peer(i), reader.wrap(datagram, length));
-                    tickClient(client);
-                }
-            }
-            if (count < Messages.CAPACITY || (!shared && !clientsByKey.containsKey(fd))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** A client that is ticked with its audio still unread would blame its server, and ask for more to be sent. */
     private void onTimer(SwarmClient client) {
         long nowNs = nowNs();
-        if (nowNs - emptyNs > FRESH_NS && client.machine() != null) {
-            if (!shared) {
-                receive(client.socket().fd());
-            } else if (emptyNs != 0) {
-                emptyNs = receive(first.fd()) ? nowNs : 0;
-            }
+        boolean stale = nowNs - emptyNs > FRESH_NS && client.machine() != null;
+        if (stale && !wire.receiveFor(client.place(), receiver) && emptyNs != 0) {
+            emptyNs = wire.receive(receiver) ? nowNs : 0;
         }
         tickClient(client);
     }
@@ -283,23 +195,39 @@ public final class Swarm extends Loop {
         }
     }
 
-    private Socket openSocket() throws IOException {
-        Socket socket = Socket.udp(shared ? Address.ipv4(0, 0) : local);
-        if (!shared) {
-            epoll.addOncePerArrival(socket);
-        }
-        return socket;
-    }
-
     @Override
     protected void measure() {
-        kernelDrops.set(first.kernelDrops());
+        kernelDrops.set(wire.drops());
     }
 
     @Override
     protected void release() {
         List.copyOf(clientsByKey.values()).forEach(SwarmClient::close);
-        first.close();
-        epoll.close();
+        wire.close();
+    }
+
+    private final class Dispatcher implements Wire.Receiver {
+        @Override
+        public boolean has(int key) {
+            return clientsByKey.containsKey(key);
+        }
+
+        @Override
+        public void onDatagram(int key, Address from, byte[] datagram, int length) {
+            received.increment();
+            SwarmClient client = clientsByKey.get(key);
+            Machine machine = client == null ? null : client.machine();
+            if (client == null || machine == null || length < 0) {
+                unclaimed.increment();
+                return;
+            }
+            deliver(machine, from, reader.wrap(datagram, length));
+            long delayNs = machine instanceof Delaying link ? link.delayNs() : 0;
+            if (delayNs == 0) {
+                tickClient(client);
+            } else if (delayNs != Long.MAX_VALUE) {
+                timers.schedule(client, nowNs() + delayNs);
+            }
+        }
     }
 }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.swarm;
 
-import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -14,7 +13,7 @@ public final class SwarmClient implements Env {
     long dueMs = Long.MAX_VALUE;
 
     private final Swarm swarm;
-    private Swarm.Place place;
+    private Wire.Place place;
     private @Nullable Machine machine;
     private boolean closed;
 
@@ -40,7 +39,7 @@ public final class SwarmClient implements Env {
     /** Moves to a fresh address without telling the machine, as a NAT does. What comes to the old one is lost. */
     public void changeAddress() {
         if (!closed) {
-            Swarm.Place old = place;
+            Wire.Place old = place;
             place = swarm.place(this);
             swarm.vacate(old);
         }
@@ -55,8 +54,8 @@ public final class SwarmClient implements Env {
         }
     }
 
-    Socket socket() {
-        return place.socket();
+    Wire.Place place() {
+        return place;
     }
 
     @Nullable

@@ -5,9 +5,12 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.judge.Verdict;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,12 +79,34 @@ class MergerTest {
         assertThatIllegalArgumentException().isThrownBy(this::troubles).withMessageContaining("another run");
     }
 
+    @Test
+    void givesTheLimitsOfTimeAgainWithoutAStalledHostAndExcusesNothing() throws IOException {
+        HostRecord spoiled = HostRecord.read(folder.resolve("crowd2" + HostLog.RECORD_SUFFIX));
+        spoiled.tally().count(Key.PLAYED_LATE, SECOND, "a frame");
+        spoiled.tally().count(Key.OUT_OF_ORDER, SECOND, "a frame");
+        spoiled.write(folder.resolve("crowd2" + HostLog.RECORD_SUFFIX));
+        List<HostClock.Span> stalls = List.of(new HostClock.Span(faultNs, faultNs + 600 * MS));
+        new HostLog("crowd2", START_MS, plan.runId(START_MS), 0, List.of(), stalls, List.of(), true).write(folder);
+
+        Merger merger = new Merger(plan, List.of(folder));
+        Report report = merger.report();
+
+        assertThat(merger.notes()).contains("crowd2: stalls 1, the longest 600 ms from 2.0 s");
+        assertThat(report.verdict()).isEqualTo(Verdict.FAILED);
+        assertThat(report.value(Key.PLAYED_LATE)).isEqualTo(1);
+        assertThat(report.details())
+                .containsEntry("hosts_stalled", 1.0)
+                .containsEntry("played_late_on_steady_hosts", 0.0)
+                .doesNotContainKey("out_of_order_on_steady_hosts");
+    }
+
     private List<String> troubles() throws IOException {
         return new Merger(plan, List.of(folder)).records().getFirst().troubles();
     }
 
     private void write(String host, long startMs, long errorNs, HostClock.Span... silences) throws IOException {
-        new HostLog(host, startMs, plan.runId(startMs), errorNs, List.of(silences), true).write(folder);
+        new HostLog(host, startMs, plan.runId(startMs), errorNs, List.of(silences), List.of(), List.of(), true)
+                .write(folder);
         RECORD.write(folder.resolve(host + HostLog.RECORD_SUFFIX));
     }
 }

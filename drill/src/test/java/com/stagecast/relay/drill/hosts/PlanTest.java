@@ -60,6 +60,27 @@ class PlanTest {
     }
 
     @Test
+    void followsTheScenariosMachinesAndBundleOrSaysThatHostsAreLacking() {
+        Scenario uneven = Scenario.parse(
+                FINAL.replace("8000", "8000, machines = [20, 12, 1, 1, 1, 1, 1, 1, 1, 1], frames_per_datagram = 2"));
+        Plan plan = new Plan(uneven, APART);
+
+        assertThat(nodes(plan).stream()
+                        .filter(node -> node.has(Role.VOICE) && node.cell().equals("cell-2"))
+                        .collect(Collectors.groupingBy(Node::machine, Collectors.counting())))
+                .hasSize(10)
+                .containsEntry("voice11", 20L)
+                .containsEntry("voice12", 12L)
+                .containsEntry("voice20", 1L);
+        assertThat(plan.framesPerDatagram()).isEqualTo(2);
+        assertThat(new Plan(uneven, "frames_per_datagram = 3\n" + APART).framesPerDatagram())
+                .isEqualTo(3);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> nodes(new Plan(uneven, APART.replace("60", "54"))))
+                .withMessageContaining("need 10 hosts");
+    }
+
+    @Test
     void listenersSitBesideTheirCellOnlyIfTheyAreToBeLocal() {
         for (boolean local : List.of(true, false)) {
             Plan plan = new Plan(Scenario.parse(FINAL), (local ? "local_share = 0.9\n" : "") + TOGETHER);

@@ -7,17 +7,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The kernel's {@code sockaddr_in} and {@code sockaddr_in6}, in little-endian memory. */
-final class SockAddr {
+public final class SockAddr {
     static final int INET = 2;
     static final int INET6 = 10;
-    static final int MAX_BYTES = 28;
+    public static final int MAX_BYTES = 28;
 
     private static final int INET_BYTES = 16;
 
     private SockAddr() {}
 
     /** Returns the length that was written. */
-    static int write(ByteBuffer memory, int at, Address address, boolean ipv4) {
+    public static int write(ByteBuffer memory, int at, Address address, boolean ipv4) {
         memory.putShort(at, (short) (ipv4 ? INET : INET6));
         memory.putShort(at + 2, Short.reverseBytes((short) address.port()));
         if (ipv4) {

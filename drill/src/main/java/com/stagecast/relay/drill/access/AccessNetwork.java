@@ -1,0 +1,122 @@
+package com.stagecast.relay.drill.access;
+
+import com.stagecast.relay.drill.swarm.Wire;
+import com.stagecast.relay.host.Loop;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One host's part of the network between servers and simulated clients. A server sends each client its own datagram, at
+ * its own address, and gets each of the client's from there. Between hosts they travel in trunks, which are large
+ * packets. Nothing is repeated or put in order, so whatever befalls a trunk befalls its datagrams.
+ */
+public final class AccessNetwork implements AutoCloseable {
+    public static final int MIN_TRUNK_BYTES = Trunk.HEAD_BYTES + Parcel.MAX_BYTES;
+    public static final int MAX_TRUNK_BYTES = 65_507;
+
+    private static final int BUFFER_BYTES = 64 << 20;
+
+    private final Ends ends;
+    private final Packer packer;
+    private final Unpacker unpacker;
+
+    /**
+     * What both threads use.
+     *
+     * @param gateway has every client's address, as far as this host's servers can tell
+     */
+    record Ends(
+            Atlas atlas, int self, long runId, LongSupplier clock, Socket gateway, Socket trunks, List<Line> lines) {
+        @Nullable
+        Line lineOf(int clientIp) {
+            long line = Math.floorDiv(
+                    (long) clientIp - atlas.firstClientIp(self), atlas.blockSize() / Math.max(1, lines.size()));
+            return line >= 0 && line < lines.size() ? lines.get((int) line) : null;
+        }
+    }
+
+    /**
+     * What a host has carried. Over all hosts, the datagrams that were packed and not unpacked were lost in trunks.
+     *
+     * @param packed includes those that were lost because this host packed too slowly
+     */
+    public record Traffic(long packed, long unpacked, long packets) {
+        public static final Traffic NONE = new Traffic(0, 0, 0);
+    }
+
+    /**
+     * Starts carrying.
+     *
+     * @param self this host's place in the atlas
+     * @param clientPort the port that this host's servers see every client at, or 0 for any
+     * @param lines how many swarms this host has
+     * @param clock the drill's
+     */
+    public AccessNetwork(
+            Atlas atlas, int self, int clientPort, int lines, int trunkBytes, long runId, LongSupplier clock)
+            throws IOException {
+        Socket gateway = Socket.udp(Address.ipv4(0, clientPort));
+        Socket trunks;
+        try {
+            trunks = Socket.udp(atlas.trunkEnd(self));
+        } catch (IOException e) {
+            gateway.close();
+            throw e;
+        }
+        gateway.requestBuffers(BUFFER_BYTES);
+        trunks.requestBuffers(BUFFER_BYTES);
+        int ips = atlas.blockSize() / Math.max(1, lines);
+        int port = gateway.localAddress().port();
+        List<Line> own = IntStream.range(0, lines)
+                .mapToObj(line -> new Line(atlas, atlas.firstClientIp(self) + line * ips, ips, port))
+                .toList();
+        ends = new Ends(atlas, self, runId, clock, gateway, trunks, own);
+        packer = new Packer(ends, trunkBytes);
+        unpacker = new Unpacker(ends);
+    }
+
+    /** For one swarm. */
+    public Wire line(int number) {
+        return ends.lines.get(number);
+    }
+
+    public List<Loop> threads() {
+        return List.of(packer, unpacker);
+    }
+
+    public Traffic traffic() {
+        return new Traffic(
+                packer.packed.value() + ends.gateway.kernelDrops(), unpacker.unpacked.value(), packer.packets.value());
+    }
+
+    /** The longest that a datagram took from another host's packing to this one's unpacking, since the last call. */
+    public long takeWorstDelayNs() {
+        return unpacker.takeWorstDelayNs();
+    }
+
+    /** Why the run may not be what was asked for. */
+    public List<String> troubles() {
+        List<String> troubles = new ArrayList<>();
+        if (packer.tooLarge.value() > 0) {
+            troubles.add("trunk_bytes is more than the network's packets hold");
+        }
+        if (!packer.isAlive() || !unpacker.isAlive()) {
+            troubles.add("a thread of the access network has stopped; see the log");
+        }
+        return troubles;
+    }
+
+    @Override
+    public void close() {
+        packer.close();
+        unpacker.close();
+        ends.gateway.close();
+        ends.trunks.close();
+    }
+}

@@ -1,0 +1,119 @@
+package com.stagecast.relay.drill.access;
+
+import com.stagecast.relay.host.Loop;
+import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Packs what this host's servers send to clients, and what its clients send to servers, by the host at the far end. */
+final class Packer extends Loop {
+    /**
+     * A full trunk leaves at once, and this many others in each millisecond, the oldest first. So the packets that a
+     * host sends do not grow with its peers: the wait does, to 3 ms with 20 and to 15 ms with 120.
+     */
+    private static final int TRUNKS_A_MS = 8;
+
+    private static final int MOST_BATCHES = 16;
+    private static final int MOST_FROM_A_LINE = 1024;
+    private static final int EMSGSIZE = 90;
+
+    final Counter packed = counters().get("packed_total");
+    final Counter packets = counters().get("packets_total");
+    final Counter tooLarge = counters().dropped("too_large");
+
+    private final AccessNetwork.Ends ends;
+    private final Messages inbox = new Messages();
+    private final byte[] datagram = new byte[Datagram.MAX_BYTES];
+    private final List<Trunk> trunks;
+    private final Set<Trunk> waiting = new LinkedHashSet<>();
+    private long turnNs;
+    private long nextSendNs = nowNs();
+
+    Packer(AccessNetwork.Ends ends, int trunkBytes) throws IOException {
+        super("trunks-out");
+        this.ends = ends;
+        trunks = IntStream.range(0, ends.atlas().hosts())
+                .mapToObj(host -> new Trunk(ends.atlas().trunkEnd(host), ends.runId(), trunkBytes))
+                .toList();
+        post(this::takePrecedence);
+        startThread();
+    }
+
+    /** It never waits on the socket, so that a server does not pay to wake it. */
+    @Override
+    protected long turn() {
+        runPosted();
+        turnNs = ends.clock().getAsLong();
+        boolean drained = packForClients();
+        for (Line line : ends.lines()) {
+            drained &= line.up.drain(MOST_FROM_A_LINE, at -> packForServer(line.up.bytes, at));
+        }
+        long nowNs = nowNs();
+        if (nowNs >= nextSendNs) {
+            nextSendNs = Math.max(nextSendNs + Timing.MS, nowNs);
+            for (int left = TRUNKS_A_MS; left > 0 && !waiting.isEmpty(); left--) {
+                send(waiting.iterator().next());
+            }
+        }
+        return drained ? nextSendNs : nowNs;
+    }
+
+    private boolean packForClients() {
+        for (int batch = 0; batch < MOST_BATCHES; batch++) {
+            int count = inbox.receive(ends.gateway().fd());
+            for (int i = 0; i < count; i++) {
+                int clientIp = inbox.localIp(i);
+                int host = ends.atlas().hostOfClient(clientIp);
+                int length = inbox.read(i, datagram);
+                if (host >= 0 && length >= 0) {
+                    Trunk trunk = trunks.get(host);
+                    int at = claim(trunk, Parcel.HEAD_BYTES + length);
+                    Parcel.write(
+                            trunk.bytes, at, false, ends.self(), inbox.peer(i).port(), clientIp, datagram, length);
+                }
+            }
+            if (count < Messages.CAPACITY) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void packForServer(ByteBuffer from, int at) {
+        Trunk trunk = trunks.get(Parcel.host(from, at));
+        int size = Parcel.bytes(from, at);
+        trunk.bytes.put(claim(trunk, size), from, at, size);
+    }
+
+    private int claim(Trunk trunk, int size) {
+        if (!trunk.fits(size)) {
+            send(trunk);
+        }
+        if (trunk.isEmpty()) {
+            waiting.add(trunk);
+        }
+        packed.increment();
+        return trunk.claim(size, turnNs);
+    }
+
+    private void send(Trunk trunk) {
+        waiting.remove(trunk);
+        packets.increment();
+        if (trunk.send(ends.trunks()) == -EMSGSIZE) {
+            tooLarge.increment();
+        }
+    }
+
+    @Override
+    protected void measure() {}
+
+    @Override
+    protected void release() {}
+}

@@ -1,0 +1,76 @@
+package com.stagecast.relay.drill.hosts;
+
+import com.stagecast.relay.drill.access.AccessNetwork;
+import com.stagecast.relay.drill.access.AccessNetwork.Traffic;
+import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.host.Loop;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the rig itself costs on one host, and how well it runs, in each period of the scenario. It is the director's. */
+final class HostMeter {
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final List<Swarm> swarms;
+    private final @Nullable AccessNetwork access;
+    private final StallWatch stalls;
+    private final long[] clientThreads;
+    private final long[] trunkThreads;
+    private final List<Sample> samples = new ArrayList<>();
+
+    /**
+     * The times of threads and the counts are totals so far. The rest are for the period that ends here.
+     *
+     * @param busy the share of the host's cores
+     * @param datagrams that simulated clients received
+     * @param lateNs the latest that a thread of the {@link StallWatch} woke
+     */
+    record Sample(
+            double busy,
+            long clientsNs,
+            long trunksNs,
+            long datagrams,
+            Traffic traffic,
+            long trunkDelayNs,
+            long lateNs) {}
+
+    HostMeter(List<Swarm> swarms, @Nullable AccessNetwork access, StallWatch stalls) {
+        this.swarms = swarms;
+        this.access = access;
+        this.stalls = stalls;
+        clientThreads = idsOf(swarms);
+        trunkThreads = idsOf(access == null ? List.of() : access.threads());
+    }
+
+    /** One for the scenario's start, and one for the end of each period. */
+    List<Sample> samples() {
+        return List.copyOf(samples);
+    }
+
+    void sample() {
+        samples.add(new Sample(
+                Math.round(100 * system.getCpuLoad()) / 100.0,
+                cpuNs(clientThreads),
+                cpuNs(trunkThreads),
+                swarms.stream().mapToLong(Swarm::received).sum(),
+                access == null ? Traffic.NONE : access.traffic(),
+                access == null ? 0 : access.takeWorstDelayNs(),
+                stalls.takeWorstNs()));
+    }
+
+    private long cpuNs(long[] ids) {
+        return Arrays.stream(ids).map(threads::getThreadCpuTime).sum();
+    }
+
+    private static long[] idsOf(List<? extends Loop> loops) {
+        return loops.stream()
+                .mapToLong(loop ->
+                        loop.ask(() -> Thread.currentThread().threadId()).join())
+                .toArray();
+    }
+}

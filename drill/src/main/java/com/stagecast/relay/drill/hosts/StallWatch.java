@@ -1,0 +1,80 @@
+package com.stagecast.relay.drill.hosts;
+
+import com.stagecast.relay.drill.hosts.HostClock.Span;
+import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.host.linux.Affinity;
+import com.stagecast.relay.host.linux.Priority;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Notes when this host stands still. On each core a thread does nothing but sleep, with the audio threads' priority, so
+ * a busy relay does not make it late. A hypervisor does, and so does a pause of the process that plays the clients.
+ */
+final class StallWatch implements AutoCloseable {
+    /** A thread that wakes this late has seen a stall. It is a quarter of a frame's life. */
+    static final long STALL_NS = Timing.MAX_AGE_NS / 4;
+
+    private static final long SLEEP_NS = 10 * Timing.MS;
+    private static final int MOST_STALLS = 1000;
+
+    private final LongSupplier clock;
+    private final List<Span> stalls = new ArrayList<>();
+    private final AtomicLong worstNs = new AtomicLong();
+    private volatile boolean closed;
+
+    StallWatch(LongSupplier clock) throws IOException {
+        this.clock = clock;
+        for (int core : Cpus.allowed().numbers()) {
+            Thread.ofPlatform().daemon().name("stalls-" + core).start(() -> watch(core));
+        }
+    }
+
+    /** In order, and apart. */
+    synchronized List<Span> stalls() {
+        return List.copyOf(stalls);
+    }
+
+    /** The latest that a thread woke since the last call, stall or not. */
+    long takeWorstNs() {
+        return worstNs.getAndSet(0);
+    }
+
+    private void watch(int core) {
+        Affinity.keepTo(core);
+        Priority.AUDIO.take();
+        long dueNs = clock.getAsLong();
+        while (!closed) {
+            long nowNs = clock.getAsLong();
+            onWoken(dueNs, nowNs);
+            dueNs = nowNs + SLEEP_NS;
+            LockSupport.parkNanos(SLEEP_NS);
+        }
+    }
+
+    void onWoken(long dueNs, long nowNs) {
+        worstNs.accumulateAndGet(nowNs - dueNs, Math::max);
+        if (nowNs - dueNs >= STALL_NS) {
+            add(dueNs, nowNs);
+        }
+    }
+
+    private synchronized void add(long fromNs, long toNs) {
+        Span stall = new Span(fromNs, toNs);
+        while (!stalls.isEmpty() && (stalls.getLast().toNs() >= stall.fromNs() || stalls.size() == MOST_STALLS)) {
+            Span last = stalls.removeLast();
+            stall = new Span(Math.min(last.fromNs(), stall.fromNs()), Math.max(last.toNs(), stall.toNs()));
+        }
+        stalls.add(stall);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

@@ -1,0 +1,23 @@
+package com.stagecast.relay.drill.hosts;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.hosts.HostClock.Span;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class StallWatchTest {
+    @Test
+    void aStallIsALateWakingOf100MsOnAnyCoreAndCountsOnce() throws IOException {
+        try (StallWatch watch = new StallWatch(() -> 0)) {
+            watch.onWoken(0, 99 * MS);
+            watch.onWoken(1000 * MS, 1100 * MS);
+            watch.onWoken(990 * MS, 1105 * MS);
+            watch.onWoken(2000 * MS, 2300 * MS);
+
+            assertThat(watch.stalls()).containsExactly(new Span(990 * MS, 1105 * MS), new Span(2000 * MS, 2300 * MS));
+            assertThat(watch.takeWorstNs()).isEqualTo(300 * MS);
+        }
+    }
+}
