@@ -16,7 +16,7 @@ export const writeSpeakerHello = (token: string, pass: Buffer, source: bigint, b
   new Writer().text(token).bytes(pass).u64(source).bool(false).varint(base).done();
 
 export const writeSpeakerPing = (base: number, idle: boolean): Buffer =>
-  new Writer().u8(Message.PING).varint(base).bool(idle).done(104);
+  new Writer().u8(Message.PING).varint(base).bool(idle).done(120);
 
 export function readStatus(reader: Reader) {
   const broker = () => reader.optional(() => reader.address());

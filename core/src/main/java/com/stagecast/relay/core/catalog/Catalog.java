@@ -133,7 +133,7 @@ public final class Catalog {
     /** Whether a removal bars the participant's token that was issued at this time. */
     public boolean isRemoved(long room, String participant, long issuedAtMs) {
         RemovedParticipant removed = removedParticipant(room, participant);
-        return removed != null && issuedAtMs <= removed.atMs();
+        return removed != null && removed.bars(issuedAtMs);
     }
 
     public Collection<RemovedParticipant> removedParticipants() {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Session;
@@ -20,7 +21,6 @@ final class Connection {
     final Session session;
     final Claims claims;
     final SpeakMessage.Hello hello;
-    final byte[] pass;
     final Microphone microphone;
     final PeerClock clock = new PeerClock();
     long heardNs;
@@ -29,14 +29,23 @@ final class Connection {
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Address onTrial;
     private long trialAskedNs;
+    private @Nullable SpeakerPass pass;
 
-    Connection(Session session, Claims claims, SpeakMessage.Hello hello, byte[] pass, Microphone microphone) {
+    Connection(Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone) {
         this.session = session;
         this.claims = claims;
         this.hello = hello;
         idle = hello.yields();
-        this.pass = pass;
         this.microphone = microphone;
+    }
+
+    /** For each status, so that the pass is renewed for as long as the speaker is here. */
+    byte[] pass(NodeContext context) {
+        long wallMs = context.env().wallMs();
+        if (pass == null || pass.isDue(wallMs)) {
+            pass = SpeakerPass.issue(context.coreKey(), hello.token(), microphone.room, wallMs);
+        }
+        return pass.toBytes();
     }
 
     /** A status that answers a ping from a new address doubles as its challenge. */

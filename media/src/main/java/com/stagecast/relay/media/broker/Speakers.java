@@ -10,6 +10,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -91,14 +92,13 @@ final class Speakers implements Guests {
         SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
         long wallMs = env.wallMs();
         checking++;
-        env.offload(
-                () -> SpeakerCheck.of(context, hello, wallMs), new SpeakerCheck.Refused(Reason.UNAVAILABLE), check -> {
-                    checking--;
-                    switch (check) {
-                        case SpeakerCheck.Refused(Reason reason) -> refuse(opened.session(), reason);
-                        case SpeakerCheck.Accepted accepted -> connect(opened.session(), hello, accepted);
-                    }
-                });
+        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), check -> {
+            checking--;
+            switch (check.judge(catalog, Claims.Access.SPEAKER)) {
+                case Bearer.Refused(Reason reason) -> refuse(opened.session(), reason);
+                case Bearer.Admitted(long room, Claims claims) -> connect(opened.session(), hello, room, claims);
+            }
+        });
     }
 
     @Override
@@ -168,28 +168,18 @@ final class Speakers implements Guests {
         });
     }
 
-    private void connect(Session session, SpeakMessage.Hello hello, SpeakerCheck.Accepted accepted) {
+    private void connect(Session session, SpeakMessage.Hello hello, long room, Claims claims) {
         if (bySession.containsKey(session.id())) {
             // Session numbers travel in the clear, so a hello must not be able to take over another's.
             env.counters().dropped("session_taken").increment();
             return;
         }
-        Claims claims = accepted.claims();
-        Room room = catalog.room(claims.room());
-        if (room == null) {
-            refuse(session, catalog.version() == 0 ? Reason.UNAVAILABLE : Reason.NO_SUCH_ROOM);
-            return;
-        }
-        if (isRemoved(room.id(), claims)) {
-            refuse(session, Reason.REMOVED);
-            return;
-        }
-        Microphone microphone = byRoom.computeIfAbsent(room.id(), _ -> new LinkedHashMap<>())
-                .computeIfAbsent(claims.participant(), name -> new Microphone(room.id(), name));
+        Microphone microphone = byRoom.computeIfAbsent(room, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(claims.participant(), name -> new Microphone(room, name));
         if (microphone.connections.size() == MAX_CONNECTIONS_EACH) {
             disconnect(microphone.connections.getFirst());
         }
-        Connection connection = new Connection(session, claims, hello, accepted.pass(), microphone);
+        Connection connection = new Connection(session, claims, hello, microphone);
         connection.heardNs = env.nowNs();
         microphone.connections.add(connection);
         bySession.put(session.id(), connection);
@@ -269,7 +259,7 @@ final class Speakers implements Guests {
                 microphone.highest(),
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),
-                connection.pass,
+                connection.pass(context),
                 mayRest(connection));
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status.askedNs());

@@ -30,7 +30,7 @@ public enum SpeakMessage {
     /**
      * The body of a speaker's hello.
      *
-     * @param pass from an earlier status, or empty; it excuses the token from its expiry
+     * @param pass from the last status, or empty; for a few minutes it stands in for the token
      * @param source names this run of the application; connections that share it send the same frames
      * @param yields whether it waits while another source of the same speaker is alive, rather than replace that one
      * @param base as in {@link Ping}
@@ -62,7 +62,7 @@ public enum SpeakMessage {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
-        public static final int BYTES = 104;
+        public static final int BYTES = 120;
 
         public Writer write(Writer out) {
             return PING.start(out).varint(base).bool(idle).bool(rests).padTo(BYTES);

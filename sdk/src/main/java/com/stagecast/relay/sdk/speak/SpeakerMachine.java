@@ -88,6 +88,16 @@ public final class SpeakerMachine implements Machine {
         return waiting || ended ? 0 : grant;
     }
 
+    /** The newest, which stands in for this token for a few minutes. Empty before the first status. */
+    public byte[] pass() {
+        return pass.clone();
+    }
+
+    /** Before the first tick: shows what an earlier speaker with this token was given. */
+    public void resume(byte[] earlierPass) {
+        pass = earlierPass.clone();
+    }
+
     /** The highest count that a broker has admitted from this source or a twin of it; negative if there is none. */
     public long newestCount() {
         return base == 0 ? -1 : highest - base;
