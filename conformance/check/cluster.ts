@@ -108,12 +108,12 @@ export class Cluster {
   }
 
   /** Mints a token as a backend would. */
-  async token(sub: string, role: "listener" | "speaker" | "admin", room?: string): Promise<string> {
+  async token(sub: string, role: "listener" | "speaker" | "admin", room?: string, aheadS = 0): Promise<string> {
     const jwk = JSON.parse(readFileSync(join(this.dir, "secrets", "token.jwk"), "utf8"));
     return new SignJWT({ role, room })
       .setProtectedHeader({ alg: "EdDSA", kid: jwk.kid })
       .setSubject(sub)
-      .setIssuedAt()
+      .setIssuedAt(Math.floor(Date.now() / 1000) + aheadS)
       .setExpirationTime("1h")
       .sign(await importJWK(jwk, "EdDSA"));
   }

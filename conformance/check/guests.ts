@@ -11,6 +11,7 @@ import { type Action, CELLS, type Stage } from "./faults.js";
 import { played } from "./record.js";
 import type { Access } from "./show.js";
 
+const LEEWAY_S = 60;
 const JOIN_MS = 10_000;
 
 export const guestName = ({ show }: Stage): string => `guest-${show.record.listeners.length}`;
@@ -93,5 +94,6 @@ export const barBeforehand: Action = async (stage) => {
   // `iat` counts whole seconds, and the cells hear of a removal after the registry.
   await sleep(2000);
   await expectGuest(stage, "a token from before a removal", "REMOVED", { token }, name);
-  await expectGuest(stage, "a token from after it", "hears", {}, name);
+  const later = await cluster.token(name, "listener", room, LEEWAY_S);
+  await expectGuest(stage, "a token dated over a minute after it", "hears", { token: later }, name);
 };

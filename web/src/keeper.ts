@@ -9,7 +9,7 @@ export type Transport = "webrtc" | "websocket";
 export interface Options {
   /** The base URL of any voice node, or of a load balancer. Several are tried in turn. */
   url: string | string[];
-  /** A function is called for each connection, so it can renew the token during a show. */
+  /** A function is called at the start, and again only if the relay no longer takes the token that it gave. */
   token: string | (() => string | Promise<string>);
   /** By default WebRTC, and WebSocket where UDP is blocked. */
   transport?: Transport;
@@ -30,6 +30,8 @@ export abstract class Keeper {
   #webRtcHasWorked = false;
   #current: Link | undefined;
   #next: Link | undefined;
+  /** The token that was admitted, and the newest receipt for it. */
+  #admitted: { token: string; receipt?: string } | undefined;
 
   protected constructor(private readonly options: Options) {
     const urls = [options.url].flat();
@@ -77,6 +79,13 @@ export abstract class Keeper {
       if (refusal) link.close();
       else this.#adopt(link);
       const trouble = refusal ?? (await link.trouble);
+      this.#keepReceipt();
+      if (trouble.blamesToken && this.#admitted && typeof this.options.token !== "string") {
+        this.#admitted = undefined;
+        continue;
+      }
+      // A standby needs no token to play on, however long no new connection could be made.
+      if (trouble.blamesToken && this.#current?.stillPlays) await this.#current.silent;
       // A room that was made a moment ago may not have reached this server yet.
       const missing = trouble.reason === "no_such_room" && failures >= 3;
       if (trouble.isFinal || missing || this.#isEnded()) return this.#end(trouble);
@@ -99,12 +108,20 @@ export abstract class Keeper {
   async #attempt(link: Link, url: string): Promise<RelayError | undefined> {
     this.#next = link;
     const connect = async () => {
-      const token = typeof this.options.token === "string" ? this.options.token : await this.options.token();
-      await this.dial(link, this.#transport, new URL(`${url.replace(/\/$/, "")}/v1/`), token);
+      const given = this.options.token;
+      const token = this.#admitted?.token ?? (typeof given === "string" ? given : await given());
+      const receipt = this.#admitted?.receipt;
+      const base = new URL(`${url.replace(/\/$/, "")}/v1/`);
+      await this.dial(link, this.#transport, base, receipt ? `${token}~${receipt}` : token);
+      this.#admitted ??= { token };
       return undefined;
     };
     const failed = (error: unknown) => (error instanceof RelayError ? error : new RelayError("unreachable"));
     return Promise.race([link.trouble, connect().catch(failed)]);
+  }
+
+  #keepReceipt(): void {
+    if (this.#admitted) this.#admitted.receipt = this.#current?.receipt ?? this.#admitted.receipt;
   }
 
   #adopt(link: Link): void {

@@ -25,10 +25,12 @@ export interface Status {
 
 type Message =
   | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number })
+  | { type: "receipt"; receipt: string }
   | { type: "end"; reason: string; retryMs: number; elsewhere: string | null };
 
 export interface LineEvents {
   onStatus(status: Status): void;
+  onReceipt(receipt: string): void;
   onAudio?(message: ArrayBuffer): void;
   onEnded(error: RelayError): void;
 }
@@ -73,6 +75,8 @@ export class Line {
     const message: Message = JSON.parse(data);
     if (message.type === "end") {
       this.#end(new RelayError(message.reason, message.retryMs, message.elsewhere ?? undefined));
+    } else if (message.type === "receipt") {
+      this.#events.onReceipt(message.receipt);
     } else if (message.type === "status") {
       this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
       // Asking in reply, rather than on a timer, goes on working in a background tab.

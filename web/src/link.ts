@@ -7,6 +7,10 @@ export class Link {
   /** Resolves when this link needs a successor, with the cause. */
   readonly trouble: Promise<RelayError>;
   readonly fail: (error: RelayError) => void;
+  /** Resolves when no more audio will come, which may be long after that. */
+  readonly silent: Promise<void>;
+  /** The newest, which stands in for this link's token for a few minutes. */
+  receipt: string | undefined;
   /** Whether the audio goes on for now, from the standby or from the server itself. */
   stillPlays = false;
   /** What a listener hears. */
@@ -15,6 +19,7 @@ export class Link {
 
   readonly #cleanups: (() => void)[] = [];
   #closed = false;
+  #fallSilent = () => {};
 
   constructor(private readonly onStatus: (link: Link) => void) {
     let fail!: (error: RelayError) => void;
@@ -22,6 +27,16 @@ export class Link {
       fail = resolve;
     });
     this.fail = fail;
+    this.silent = new Promise((resolve) => {
+      this.#fallSilent = resolve;
+    });
+  }
+
+  /** Fails with nothing left that plays. */
+  lose(error: RelayError): void {
+    this.stillPlays = false;
+    this.#fallSilent();
+    this.fail(error);
   }
 
   /** Opens this link's WebSocket. `ready` resolves with the first status. */
@@ -34,9 +49,13 @@ export class Link {
           this.#onStatus(status);
           resolve();
         },
+        onReceipt: (receipt) => {
+          this.receipt = receipt;
+        },
         onEnded: (error) => {
           this.stillPlays = error.reason === "connection_lost" && this.status?.standby === true;
-          this.fail(error);
+          if (this.stillPlays) this.fail(error);
+          else this.lose(error);
         },
       });
     });
@@ -51,7 +70,7 @@ export class Link {
 
   close(): void {
     this.#closed = true;
-    this.fail(new RelayError("closed"));
+    this.lose(new RelayError("closed"));
     for (const cleanup of this.#cleanups.splice(0)) cleanup();
   }
 

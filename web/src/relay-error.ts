@@ -21,6 +21,11 @@ export class RelayError extends Error {
     this.name = "RelayError";
   }
 
+  /** Whether a new token could help. */
+  get blamesToken(): boolean {
+    return this.reason === "bad_token" || this.reason === "token_expired";
+  }
+
   /** Whether trying again cannot help. */
   get isFinal(): boolean {
     return FINAL.has(this.reason);

@@ -60,7 +60,7 @@ function connected(link: Link, peer: RTCPeerConnection): Promise<void> {
         clearTimeout(timer);
         resolve();
       } else if (peer.connectionState === "disconnected" || peer.connectionState === "failed") {
-        link.fail(new RelayError(wasConnected ? "connection_lost" : "udp_blocked"));
+        link.lose(new RelayError(wasConnected ? "connection_lost" : "udp_blocked"));
       }
     };
   });

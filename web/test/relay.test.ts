@@ -148,6 +148,37 @@ test("without UDP the client listens and speaks over WebSocket, and outlives its
   await studio.hears(page, "ben");
 });
 
+for (const transport of ["webrtc", "websocket"] as const) {
+  test(`on ${transport}, a listener and a speaker outlive their tokens and their servers, but not their room`, async (t) => {
+    const room = await studio.room();
+    await cluster.run("floor", "grant", room, "ben");
+    const page = await studio.page(t);
+    const refusedAtMs = Date.now() + 10_000;
+    const options = async (nodes: string[], name: string, role: string) => ({
+      url: await Promise.all(nodes.map((node) => cluster.url(node))),
+      token: await cluster.tokenUntil(refusedAtMs, room, name, role),
+      transport,
+    });
+    const listening = await options(["cell-2-3", "cell-2-1"], "fan", "listener");
+    await page.evaluate((given) => probe.listen(given), listening);
+    await page.evaluate((given) => probe.speak(given), await options(["cell-1-3", "cell-1-1"], "ben", "speaker"));
+    await studio.hears(page, "ben");
+    await sleep(refusedAtMs + 500 - Date.now());
+    const latecomer = await studio.page(t);
+    await latecomer.evaluate((given) => probe.listen(given), listening);
+    await eventually("a refusal", () => latecomer.evaluate(() => probe.states.includes("ended: token_expired")));
+
+    await Promise.all(["cell-2-3", "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
+    t.after(() => cluster.run("up"));
+    const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
+    await eventually("other servers", async () => (await servers()) === "cell-2-1 cell-1-1");
+    await studio.hears(page, "ben");
+
+    await cluster.run("room", "end", room);
+    await eventually("the end", () => page.evaluate(() => probe.states.includes("ended: room_ended")));
+  });
+}
+
 test("a second WHIP encoder takes over when the first dies", async (t) => {
   const room = await studio.room();
   const first = await studio.cast(t, room, "ana", "cell-1-1");

@@ -1,9 +1,12 @@
 import { execFile } from "node:child_process";
+import { createPrivateKey, sign } from "node:crypto";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+
+const LEEWAY_S = 60;
 
 export const WEB = fileURLToPath(new URL("../../..", import.meta.url));
 
@@ -27,6 +30,16 @@ export class Cluster {
 
   token(room: string, participant: string, role = "listener"): Promise<string> {
     return this.run("token", "--room", room, "--sub", participant, "--role", role);
+  }
+
+  /** A token that the relay refuses as expired from that time on. */
+  async tokenUntil(refusedAtMs: number, room: string, sub: string, role: string): Promise<string> {
+    const jwk = JSON.parse(await readFile(join(this.dir, "secrets", "token.jwk"), "utf8"));
+    const claims = { sub, room, role, exp: Math.floor(refusedAtMs / 1000) - LEEWAY_S };
+    const encode = (part: object) => Buffer.from(JSON.stringify(part)).toString("base64url");
+    const signed = `${encode({ alg: "EdDSA", kid: jwk.kid })}.${encode(claims)}`;
+    const signature = sign(null, Buffer.from(signed), createPrivateKey({ key: jwk, format: "jwk" }));
+    return `${signed}.${signature.toString("base64url")}`;
   }
 
   /** A node's first port. */

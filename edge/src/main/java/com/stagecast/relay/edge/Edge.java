@@ -51,7 +51,7 @@ public final class Edge implements Signalling.Openers {
         Env env = context.env();
         Timers timers = new Timers(env);
         Relay relay = new Relay(List.of(config.ownVoice()), context.identity().trust());
-        ingest = new Ingest(context, voice.mesh().catalog(), relay, ports, timers);
+        ingest = new Ingest(env, voice.receipts(), voice.mesh().catalog(), relay, ports, timers);
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);

@@ -160,7 +160,8 @@ final class Diagnoses {
         // A generation is the time of its join in microseconds, by the cell's clock. The cell forgets it after a
         // minute.
         if (removed != null && found.generation() / 1000 <= removed.atMs()) {
-            detail = "Removed at " + Instant.ofEpochMilli(removed.atMs()) + ". Only a newer token admits them."
+            detail = "Removed at " + Instant.ofEpochMilli(removed.atMs())
+                    + ". Only a token dated over a minute later admits them."
                     + (found.cell().isEmpty() ? " With one, they may have come and gone since." : "");
         } else if (!found.cell().isEmpty()) {
             detail = "Was seated in " + found.cell() + ", and has left or lost the connection."

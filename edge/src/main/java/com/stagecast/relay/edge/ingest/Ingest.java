@@ -1,12 +1,12 @@
 package com.stagecast.relay.edge.ingest;
 
-import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Timers;
+import com.stagecast.relay.media.voice.Receipts;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -16,7 +16,6 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -34,7 +33,7 @@ public final class Ingest {
     private static final long CONNECT_NS = 4 * Timing.SECOND;
 
     private final Env env;
-    private final Tokens tokens;
+    private final Receipts receipts;
     private final Catalog catalog;
     private final Relay relay;
     private final Ports ports;
@@ -42,9 +41,9 @@ public final class Ingest {
     private final List<Source> sources = new ArrayList<>();
     private int checking;
 
-    public Ingest(NodeContext context, Catalog catalog, Relay relay, Ports ports, Timers timers) {
-        this.env = context.env();
-        this.tokens = context.tokens();
+    public Ingest(Env env, Receipts receipts, Catalog catalog, Relay relay, Ports ports, Timers timers) {
+        this.env = env;
+        this.receipts = receipts;
         this.catalog = catalog;
         this.relay = relay;
         this.ports = ports;
@@ -54,38 +53,35 @@ public final class Ingest {
     /**
      * Connects to the room's brokers, and hands over the source once one has answered. A refusal goes to the client.
      *
+     * @param shown a {@link Credential}
      * @param twins a number that all sources of the same packets share, or 0
      */
-    public void open(String token, long twins, Client client, Consumer<Source> ready) {
+    public void open(String shown, long twins, Client client, Consumer<Source> ready) {
         if (checking >= MAX_CHECKING || sources.size() >= MAX_SPEAKERS) {
             client.onEnded(Reason.OVERLOADED, RETRY_MS);
             return;
         }
         checking++;
-        long wallMs = env.wallMs();
-        env.offload(() -> verify(token, wallMs), Optional.<Claims>empty(), verified -> {
+        Credential credential = Credential.parse(shown);
+        receipts.check(credential.token(), credential.receipt(), checked -> {
             checking--;
-            Claims claims = verified.orElse(null);
-            Room room = claims == null ? null : catalog.room(claims.room());
-            if (claims == null) {
-                client.onEnded(Reason.BAD_TOKEN, 0);
-            } else if (claims.isExpired(wallMs) || claims.access() != Claims.Access.SPEAKER) {
-                client.onEnded(claims.isExpired(wallMs) ? Reason.TOKEN_EXPIRED : Reason.WRONG_ROLE, 0);
-            } else if (room == null) {
-                client.onEnded(catalog.version() == 0 ? Reason.UNAVAILABLE : Reason.NO_SUCH_ROOM, RETRY_MS);
-            } else {
-                connect(
-                        token,
-                        new SpeakerOptions(twins, true),
-                        new Source.Owner(room.id(), claims.participant(), client),
-                        ready);
+            switch (checked.bearer().judge(catalog, Claims.Access.SPEAKER)) {
+                case Bearer.Refused(Reason reason) ->
+                    client.onEnded(
+                            reason, reason == Reason.UNAVAILABLE || reason == Reason.NO_SUCH_ROOM ? RETRY_MS : 0);
+                case Bearer.Admitted(long room, Claims claims) -> {
+                    String speaker = claims.participant();
+                    Source.Owner owner = new Source.Owner(
+                            room, speaker, client, done -> receipts.sign(room, speaker, 0, checked.token(), done));
+                    connect(credential, new SpeakerOptions(twins, true), owner, ready);
+                }
             }
         });
     }
 
-    private void connect(String token, SpeakerOptions options, Source.Owner owner, Consumer<Source> ready) {
+    private void connect(Credential credential, SpeakerOptions options, Source.Owner owner, Consumer<Source> ready) {
         try {
-            Source source = new Source(ports.open(0), relay, token, options, owner, ready);
+            Source source = new Source(ports.open(0), relay, credential, options, owner, ready);
             track(source);
             timers.after(CONNECT_NS, () -> source.endIfUnconnected(RETRY_MS));
         } catch (IOException outOfSockets) {
@@ -106,13 +102,5 @@ public final class Ingest {
             sources.remove(source);
             gauge.set(sources.size());
         });
-    }
-
-    private Optional<Claims> verify(String token, long wallMs) {
-        try {
-            return Optional.of(tokens.verify(token, wallMs));
-        } catch (Tokens.BadTokenException e) {
-            return Optional.empty();
-        }
     }
 }

@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.ingest;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -28,13 +29,25 @@ public final class Source implements Session, SpeakerEvents {
     private boolean onAir;
     private boolean ended;
 
-    record Owner(long room, String participant, Client client) {}
+    record Owner(long room, String participant, Client client, Signer signer) {}
 
-    Source(Ports.Opened port, Relay relay, String token, SpeakerOptions options, Owner owner, Consumer<Source> ready) {
+    /** Signs the receipt that lets this speaker in at another edge. The brokers go by the pass. */
+    interface Signer {
+        void sign(Consumer<byte[]> done);
+    }
+
+    Source(
+            Ports.Opened port,
+            Relay relay,
+            Credential credential,
+            SpeakerOptions options,
+            Owner owner,
+            Consumer<Source> ready) {
         this.env = port.env();
         this.owner = owner;
         this.ready = ready;
-        speaker = new SpeakerMachine(env, relay, token, options, this);
+        speaker = new SpeakerMachine(env, relay, credential.token(), options, this);
+        speaker.resume(credential.pass());
         port.start().accept(speaker);
         cleanups.add(port.close());
     }
@@ -76,6 +89,11 @@ public final class Source implements Session, SpeakerEvents {
     @Override
     public Status status() {
         return Status.ofSpeaker(owner.room(), owner.participant(), speaker.grant() != 0);
+    }
+
+    @Override
+    public void renew(Renewed done) {
+        owner.signer().sign(receipt -> done.accept(receipt, speaker.pass()));
     }
 
     @Override

@@ -84,6 +84,11 @@ public final class Resources {
                     }
 
                     @Override
+                    public void renew(Renewed done) {
+                        resource.session.renew(done);
+                    }
+
+                    @Override
                     public void close() {
                         resource.follower = null;
                     }

@@ -4,6 +4,14 @@ package com.stagecast.relay.edge.session;
 public interface Session {
     Status status();
 
+    /** Has a new receipt signed. A server that is too busy does not call back, nor does one that has lost the client. */
+    void renew(Renewed done);
+
+    /** Takes a receipt, and for a speaker the pass that goes with it. */
+    interface Renewed {
+        void accept(byte[] receipt, byte[] pass);
+    }
+
     /** Ends it at the client's wish. */
     void close();
 

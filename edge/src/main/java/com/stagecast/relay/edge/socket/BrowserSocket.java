@@ -5,9 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Places;
+import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
 final class BrowserSocket extends SocketHandler implements Client {
     private static final int MAX_QUESTION_CHARS = 32;
+    private static final long RENEW_AGAIN_NS = 2 * Timing.SECOND;
 
     private final Sockets sockets;
     private final Opener opener;
@@ -34,6 +38,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     private String credential = "";
     private @Nullable Session session;
     private boolean gone;
+    private long renewAtNs;
 
     /** Asks for the session, on the voice server's thread. */
     interface Opener {
@@ -122,6 +127,10 @@ final class BrowserSocket extends SocketHandler implements Client {
         if (session == null || last == null || gone) {
             return;
         }
+        if (sockets.env.nowNs() >= renewAtNs) {
+            renewAtNs = sockets.env.nowNs() + RENEW_AGAIN_NS;
+            session.renew(this::onRenewed);
+        }
         Session.Status status = session.status();
         Room room = sockets.voice.mesh().catalog().room(status.room());
         Backlog.offer(
@@ -162,6 +171,11 @@ final class BrowserSocket extends SocketHandler implements Client {
                 .put("elsewhere", sockets.signposts.elsewhere(credential, reason));
         Backlog.offer(channel(), text(end));
         channel().close();
+    }
+
+    private void onRenewed(byte[] receipt, byte[] pass) {
+        renewAtNs = sockets.env.nowNs() + Renewal.intervalMs(receipt) * Timing.MS;
+        Backlog.offer(channel(), text(message("receipt").put("receipt", Credential.encode(receipt, pass))));
     }
 
     private Channel channel() {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.protocol.env.Counter;
@@ -53,12 +54,13 @@ final class SocketListeners {
         tooOld = httpCounters.dropped("socket_too_old");
     }
 
-    void seat(String token, Channel channel, Client client) {
+    void seat(String shown, Channel channel, Client client) {
         if (env.nowNs() < behindUntilNs) {
             client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
         } else {
             Listener listener = new Listener(channel, client);
-            listener.seat = seats.seat(token, listener);
+            Credential credential = Credential.parse(shown);
+            listener.seat = seats.seat(credential.token(), credential.receipt(), listener);
         }
     }
 
@@ -161,6 +163,11 @@ final class SocketListeners {
         public Status status() {
             return Status.ofListener(
                     crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs, false, mustMove);
+        }
+
+        @Override
+        public void renew(Renewed done) {
+            seat.renew(receipt -> done.accept(receipt, new byte[0]));
         }
 
         @Override

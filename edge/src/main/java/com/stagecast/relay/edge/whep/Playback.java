@@ -6,6 +6,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.media.roster.Reservation;
@@ -63,7 +64,7 @@ public final class Playback {
         if (waitNs == JoinPace.NO_TURN) {
             client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
         } else {
-            new Application(offer, client, env.nowNs() + waitNs).submit(token);
+            new Application(offer, client, env.nowNs() + waitNs).submit(Credential.parse(token));
         }
     }
 
@@ -140,8 +141,8 @@ public final class Playback {
             this.client = client;
         }
 
-        void submit(String token) {
-            seat = voice.local().seat(token, this);
+        void submit(Credential credential) {
+            seat = voice.local().seat(credential.token(), credential.receipt(), this);
         }
 
         @Override

@@ -105,6 +105,11 @@ final class Player implements Session, Connection.Events {
     }
 
     @Override
+    public void renew(Renewed done) {
+        admission.seat().renew(receipt -> done.accept(receipt, new byte[0]));
+    }
+
+    @Override
     public void close() {
         end(null, true);
     }

@@ -35,6 +35,9 @@ public final class LocalListeners {
     /** A seat or a watch. Nothing is called back after it is closed, and closing it again does nothing. */
     public interface Handle {
         void close();
+
+        /** Has a new receipt signed, if this is a seat and its listener sits. */
+        default void renew(Consumer<byte[]> done) {}
     }
 
     LocalListeners(Env env, Admission admission, Seats seats) {
@@ -44,18 +47,18 @@ public final class LocalListeners {
         audiences = seats.audiences;
     }
 
-    /** Joins with a token. The seat gets no frames by itself: {@link #watch} its room. */
-    public Handle seat(String token, Events events) {
+    /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #watch} its room. */
+    public Handle seat(String token, byte[] receipt, Events events) {
         Application application = new Application(events);
         if (admission.busyForNs(0) > 0) {
             env.post(() -> admission.refuse(application, Reason.OVERLOADED));
         } else {
-            admission.join(new JoinRequest(token, new byte[0]), env.nowNs(), application);
+            admission.join(new JoinRequest(token, receipt), env.nowNs(), application);
         }
         return application;
     }
 
-    /** Takes a listener over from another server of the cell, with no control node. That one must have been seating it until just now. */
+    /** Takes over a listener whom another server of the cell was seating until just now, with no control node. */
     public Handle resume(byte[] pass, Events events) {
         Application application = new Application(events);
         env.post(() -> application.resume(pass));
@@ -133,6 +136,13 @@ public final class LocalListeners {
         public void refuse(Reason reason) {
             if (!closed) {
                 events.onEnded(reason, Admission.retryMs(reason));
+            }
+        }
+
+        @Override
+        public void renew(Consumer<byte[]> done) {
+            if (seat != null) {
+                seats.renewals.renewReceipt(seat, done);
             }
         }
 

@@ -2,6 +2,11 @@ package com.stagecast.relay.system.hostile;
 
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.hostile.Answers.joined;
+import static com.stagecast.relay.system.hostile.Answers.lastReply;
+import static com.stagecast.relay.system.hostile.Answers.refusalOfListener;
+import static com.stagecast.relay.system.hostile.Answers.refusalOfSpeaker;
+import static com.stagecast.relay.system.hostile.Answers.statusOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -25,7 +30,6 @@ import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -307,31 +311,5 @@ class HostileClientTest {
 
     private static Dialer.Greeting speakerGreeting(String token, byte[] pass) {
         return Dialer.Greeting.withToken(new SpeakMessage.Hello(token, pass, 1, false, 0).toBytes());
-    }
-
-    private static Reply lastReply(Rogue rogue) {
-        return Reply.read(new Reader(rogue.answers.getLast()));
-    }
-
-    private static Reply.Joined joined(Rogue rogue) {
-        return ((Reply.Welcome) lastReply(rogue)).joined();
-    }
-
-    private static Reason refusalOfListener(Rogue rogue) {
-        return ((Reply.End) lastReply(rogue)).reason();
-    }
-
-    private static SpeakMessage.Status statusOf(Rogue rogue) {
-        return SpeakMessage.Status.read(firstAnswer(rogue, SpeakMessage.STATUS));
-    }
-
-    private static Reason refusalOfSpeaker(Rogue rogue) {
-        return firstAnswer(rogue, SpeakMessage.REFUSED).choice(Reason.values());
-    }
-
-    private static Reader firstAnswer(Rogue rogue, SpeakMessage kind) {
-        Reader in = new Reader(rogue.answers.getFirst());
-        assertThat(in.choice(SpeakMessage.values())).isEqualTo(kind);
-        return in;
     }
 }

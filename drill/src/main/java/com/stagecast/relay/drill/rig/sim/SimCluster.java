@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Fleet;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Readiness;
@@ -54,12 +55,13 @@ public final class SimCluster implements Operations {
 
     private final World world;
     private final Layout layout;
-    private final Minter minter;
     private final SimFleet fleet;
     private final Relay relay;
     private final SimProcess backend;
     private @Nullable Bottleneck lastHop;
     private Set<Address> voiceServers = Set.of();
+    private Minter minter;
+    private Tokens tokens;
     private int nodesPlaced;
     private int clientsPlaced;
     private int calls;
@@ -74,7 +76,8 @@ public final class SimCluster implements Operations {
                         cell, scale.machineOf(role, rank), region, Address.ipv4(FIRST_NODE_IP + nodesPlaced++, PORT)));
         SigningKey clusterKey = SigningKey.generate(world.random());
         minter = new Minter(SigningKey.generate(world.random()));
-        fleet = new SimFleet(world, layout, clusterKey, new JwksTokens(minter.jwks()));
+        tokens = new JwksTokens(minter.jwks());
+        fleet = new SimFleet(world, layout, clusterKey, (token, wallMs) -> tokens.verify(token, wallMs));
         relay = new Relay(layout.doors(), new Trust(clusterKey.publicKey()));
         backend = client();
     }
@@ -154,6 +157,12 @@ public final class SimCluster implements Operations {
     /** The true time of day. */
     public long wallMs() {
         return backend.wallMs();
+    }
+
+    /** Mints with a new key from now on, and has every node forget the old one. */
+    public void replaceTokenKey() {
+        minter = new Minter(SigningKey.generate(world.random()));
+        tokens = new JwksTokens(minter.jwks());
     }
 
     /** Good for a day. */
