@@ -211,7 +211,7 @@ paths:
     delete:
       operationId: RemoveParticipant
       summary: Remove a listener or a speaker
-      description: Their tokens for this room that were issued up to now no longer admit them. A speaker loses the floor.
+      description: Their tokens for this room with an iat up to 60 s from now no longer admit them. A speaker loses the floor.
       parameters: [{ $ref: "#/components/parameters/RequestId" }]
       responses:
         "200": { $ref: "#/components/responses/Room" }

@@ -58,6 +58,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 
 - [The canary listens to a real room, with a token that its cell makes](canary.md)
 - [Replacing the cluster key under connected clients](replacing-keys.md)
+- [Credentials that end when what they stand for does](credentials.md)
 - [What rehearsing the operator's work found](rehearsing-operations.md)
 - [Reading the code as a hostile client would](hardening.md)
 - [Making a leak show in two hours](soak.md)

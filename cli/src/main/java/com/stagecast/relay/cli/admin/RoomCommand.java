@@ -124,7 +124,7 @@ public final class RoomCommand {
             @Parameters(paramLabel = "PARTICIPANT") String participant)
             throws IOException {
         api.run(new Write.RemoveParticipant(room, participant));
-        api.note("Removed, whether present or not. Only a token that is issued from now on admits them.");
+        api.note("Removed, whether present or not. Only a token dated over a minute from now admits them.");
     }
 
     @Command(description = "Show who has come and gone since a cursor.")
