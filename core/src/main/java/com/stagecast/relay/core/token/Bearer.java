@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param resumedRoom the id of the room that the receipt or the pass names, or 0
  */
 public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom) {
+    public static final Bearer NOBODY = new Bearer(null, false, 0);
+
     /**
      * Costs one signature check for an honest client, and is safe on any thread.
      *

@@ -92,7 +92,7 @@ final class Speakers implements Guests {
         SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
         long wallMs = env.wallMs();
         checking++;
-        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), check -> {
+        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), Bearer.NOBODY, check -> {
             checking--;
             switch (check.judge(catalog, Claims.Access.SPEAKER)) {
                 case Bearer.Refused(Reason reason) -> refuse(opened.session(), reason);

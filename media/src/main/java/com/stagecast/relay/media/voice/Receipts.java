@@ -39,7 +39,7 @@ public final class Receipts {
     public void check(String token, byte[] receipt, Consumer<Checked> done) {
         long wallMs = env.wallMs();
         long cellMs = clock.nowMs();
-        Checked failed = new Checked(new Bearer(null, false, 0), 0, null);
+        Checked failed = new Checked(Bearer.NOBODY, 0, null);
         env.offload(() -> check(token, parse(receipt), wallMs, cellMs), failed, done);
     }
 
