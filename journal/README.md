@@ -28,6 +28,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 
 - [Doors with hints, in place of a signed cell map over HTTPS](doors.md)
 - [Placement: random by free seats, over as many servers as the room needs](placement.md)
+- [A standby is a reservation](reserve.md)
 - [Who notices that a voice server is gone](failover.md)
 - [Repeating frames against resending them](last-mile-loss.md)
 - [When asking for help is the overload](overload-at-the-last-hop.md)

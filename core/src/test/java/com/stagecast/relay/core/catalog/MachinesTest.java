@@ -40,6 +40,15 @@ class MachinesTest {
 
     private static Node server(int index, String machine) {
         return new Node(
-                "voice-" + index, List.of(Role.VOICE), "one", Lane.A, false, "", machine, Address.ipv4(1, index), 100, 0);
+                "voice-" + index,
+                List.of(Role.VOICE),
+                "one",
+                Lane.A,
+                false,
+                "",
+                machine,
+                Address.ipv4(1, index),
+                100,
+                0);
     }
 }
