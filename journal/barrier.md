@@ -11,7 +11,8 @@ frames in flight, and a broker behind a partition goes on admitting them.
 
 ## What it costs
 
-Both modes are in the product, chosen for each room.
+Both modes are in the product, chosen for each room. These figures are for a fence that cuts at once. A grant now
+[gives notice](notice.md), which takes as long but is silent for 80 ms.
 
 | Holder | Mode | Request to first frame | Silence | Fenced frames played by the far listener |
 |---|---|---|---|---|
@@ -26,10 +27,8 @@ word has stopped talking. So the barrier is the default, and `fast` is for rooms
 ## Choices on the way
 
 **Ask the brokers before committing.** A fence stops the holder at once on the healthy lane, and with one broker paused
-the barrier then has to wait out a lease: the room heard 1,460 ms of silence. Failure detection cannot help, since the
-pause may be a millisecond old. Now the leader holds a grant until both brokers have answered a probe sent for it. With a
-paused broker the hand-off takes 2,447 ms (2,377-2,472), but the holder talks on meanwhile and the silence stays 440 ms.
-The price is one more round trip on every hand-off. A revocation is not held: whoever revokes wants silence now.
+the barrier then has to wait out a lease: the room heard 1,460 ms of silence. So the leader held a grant until both brokers had
+answered a probe. That left a broker lost just after its answer, and gave way to [the notice](notice.md).
 
 **One fence serves contested grants.** Nobody is admitted while a floor is pending, so a later grant needs no barrier of
 its own. Restarting the barrier for each would let a stream of grants starve the room. It also settles what the loser is
@@ -78,7 +77,7 @@ can be rolled back, and brokers have none.
 ## Is each step needed?
 
 `tools/mutants/run` switches one mechanism off at a time, here and in the brokers, the SDK and Raft, and runs its tests.
-Each of the 30 is caught.
+Each is caught. Those of the notice are [listed with it](notice.md#is-each-step-needed).
 
 | Patch | A test that then fails |
 |---|---|
@@ -86,7 +85,7 @@ Each of the 30 is caught.
 | `broker-floor` | `HandoffTest.shutsOutASpeakerWhoNeverLearnsThatTheFloorIsGone` |
 | `broker-lease` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
 | `broker-slot` | `BrokerReplacementTest.forwardsNothingFromASlotThatItHasLost` |
-| `cells-first` | `BarrierTest.doesNotTakeABrokersWordBeforeTheCellsSinceItMayRestartAndForget` |
+| `cells-first` | `BarrierTest.keepsARevocationPendingForTheSameReason` |
 | `cut-off-registry` | `BrokerReplacementTest.deposesNobodyWhenItIsTheRegistryThatIsCutOff` |
 | `deposed-broker-in-room` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
 | `ended-namesake` | `HandoffTest.silencesAnEndedRoomBeforeAnybodySpeaksInItsNamesake` |
@@ -101,8 +100,7 @@ Each of the 30 is caught.
 | `listener-mark` | `SequencerTest.letsNothingThroughThatIsNotPastTheMark` |
 | `lone-voter` | `OneCellTest.givesABrokerThatForgotTheFenceNoLeaseFromTheBridgeThatMissedIt` |
 | `lying-cell` | `LyingCellTest.cannotMakeAnotherCellPlayAFencedSpeaker` |
-| `paused-registry` | `BrokerReplacementTest.deposesNobodyForSilenceWhileTheRegistryWasPaused` |
-| `probe-before-grant` | `BarrierTest.letsTheHolderTalkOnWhileAPausedBrokerIsDeposed` |
+| `paused-registry` | `BrokerReplacementTest.deposesNobodyForAHandOffThatThePauseInterrupted` |
 | `quiet-wait` | `HandoffTest.answersARevocationOnlyWhenNothingMoreCanBePlayed` |
 | `read-through-log` | `BackendTest.readsNothingStaleFromALeaderThatIsCutOff` |
 | `request-ids` | `RegistryStateTest.appliesARetryOnceAcrossASnapshot` |

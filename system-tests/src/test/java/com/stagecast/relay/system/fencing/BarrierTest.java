@@ -82,6 +82,19 @@ class BarrierTest {
     }
 
     @Test
+    void keepsARevocationPendingForTheSameReason() {
+        stage.isolate("cell-1", "cell-2", "broker-b2", "ann");
+        stage.begin(new Write.RevokeFloor(ROOM));
+        stage.world.runFor(3 * SECOND);
+
+        stage.isolate("cell-1", "cell-2", "broker-b2", "ann", "broker-a1");
+        stage.restart("broker-a1");
+
+        assertHeard("ann", "cell-1");
+        assertThat(stage.cluster.ok(new Read.GetRoom(ROOM)).floor().pending()).isTrue();
+    }
+
+    @Test
     void givesNoVoteToABridgeThatRestartedAndForgot() {
         stage.isolate("cell-1", "broker-b2", "ann");
         stage.grant("bob");

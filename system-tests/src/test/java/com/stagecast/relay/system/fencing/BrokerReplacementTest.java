@@ -127,6 +127,25 @@ class BrokerReplacementTest {
     }
 
     @Test
+    void deposesNobodyForAHandOffThatThePauseInterrupted() {
+        List<Slot> before = List.of(stage.slot(Lane.A), stage.slot(Lane.B));
+        stage.delay("broker-b1", 99 * MS);
+        stage.world.runFor(SECOND);
+        List<String> members = stage.cluster.nodes(Role.REGISTRY).stream()
+                .map(each -> each.node().name())
+                .toList();
+
+        stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+        stage.world.runFor(20 * MS);
+        members.forEach(stage::pause);
+        stage.world.runFor(800 * MS);
+        members.forEach(stage::resume);
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(List.of(stage.slot(Lane.A), stage.slot(Lane.B))).isEqualTo(before);
+    }
+
+    @Test
     void restoresAudioFromTheSparesWhenBothLanesDie() {
         stage.kill("broker-a1");
         stage.kill("broker-b1");

@@ -116,6 +116,7 @@ class HandoffSilenceTest {
     private static long handOff(Stage stage, Loss loss, long atNs) {
         String broker =
                 stage.slot(stage.world.random().nextBoolean() ? Lane.A : Lane.B).broker();
+        stage.delay(broker, 3 * MS); // so that some moment falls between any two of its messages
         if (atNs < 0) {
             inflict(stage, loss, broker);
             stage.world.runFor(500 * MS);

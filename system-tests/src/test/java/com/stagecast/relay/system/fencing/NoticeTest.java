@@ -101,6 +101,19 @@ class NoticeTest {
     }
 
     @Test
+    void holdsASecondSuccessorBehindTheFirstWhoStartsBeyondACut() {
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(100 * MS);
+        stage.isolate("broker-a1", "cell-1", "bob");
+
+        stage.grant("cat");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+        assertThat(stage.turns("cell-2")).containsExactly("ann", "cat");
+    }
+
+    @Test
     void letsNobodyTalkOnThroughABrokerThatRestartedAndForgotItsPromise() {
         stage.isolate("broker-b2"); // a spare, from which it will get a catalog that is older than the notice
         stage.harm(Harm.between("broker-b2", "cell"));

@@ -1,0 +1,126 @@
+# The holder talks on until a hand-off can finish
+
+Unless marked otherwise, figures are from the simulation: three cells, 0.1 ms links, 1 ms syncs, frames of 20 ms.
+
+## The problem
+
+A grant cut the holder when it was committed, and only then did the barrier find out whether it could pass. On real
+processes, each node in its own network namespace, the whole room was silent for:
+
+| Fault | Silence |
+|---|---|
+| None | 502 to 534 ms |
+| A broker stopped about 10 ms after the call | up to 1.5 s |
+| A broker capped at 250 kbit/s | 1.1 to 1.5 s |
+| The registry's leader cut from the cells | as long as the cut |
+
+Our own drills had missed it. Their holder stopped talking at the request, and no frame was owed until the answer.
+
+## Options
+
+1. **Check more before committing.** The leader already probed both brokers, and could have probed the cells. That moves
+   the window and does not close it: whatever fails after the check finds the holder cut.
+2. **Fence one lane, then the other.** The holder talks over B while A is fenced. But if B is lost then, A has stopped
+   and B's lease must be waited out.
+3. **Let the holder run out the leases that lack the fence.** It needs no new message. But the two lanes' leases end up to
+   200 ms apart, on top of the 420 ms, and a leader that cannot hear the cells still cuts the holder after 1 s.
+4. **Brokers promise a deadline, which the registry can move.** Whenever a broker is lost, either its promise is in and
+   the hand-off goes ahead, or it is not and the other lane carries on.
+5. **The brokers settle it between themselves.** That would need no registry after the grant. But a broker that has promised
+   and hears nothing back cannot tell whether the other has gone ahead, so taking a promise back needs a vote of the cells.
+
+We built 4. The others were rejected on this reasoning, and not built.
+
+A moved deadline is a lease, counted from the broker's own clock reading. A promise that could be withdrawn and asked for
+again was simpler to say, but with two slow lanes each withdrawal can arrive just as the other promise does, for ever.
+
+## The last 400 ms
+
+With the deadline known ahead, the frames before it can be told to expire there. Dating them earlier would have needed
+no change to any client. But every hop judges its path by the age of what arrives. At each hand-off far listeners would
+have taken their server for late and turned to their standbys, all at once, and the RTP clock and recordings would have
+jumped by 400 ms. So a frame has a life beside its capture time, which only the last check before playing reads. It costs
+three bytes on 20 frames. Only the WebSocket edge restates the time, since that client judges no path by it.
+
+The 80 ms that remain are the SDK's 20 ms for handing a frame over, the 20 ms clock margin, and a frame's length at each end.
+
+## The registry in the middle
+
+Committing the pass after the wait would make all 420 ms a time in which losing the registry silences the room. So the wait
+itself is committed, and brokers count it down. That costs a third log entry. It also means that a successor may be talking
+while the floor is pending, so a grant after that point needs a fence of its own.
+
+What is left is the time from the promises to that commit, 2 ms here. Killing the leader at each millisecond of a hand-off:
+
+| Lost | Outside that window | Inside it |
+|---|---|---|
+| The leader | 80 ms | 400 ms, which is mostly the simulated election |
+| The leader and a broker | 80 ms | 1,840 ms |
+
+A new leader cannot move the old one's deadline, since the old one may be counting on it. Ordering the askers by their
+terms would allow that, and would bring the second row down to the first. It would not remove the election, and is not built.
+
+## A wrong guess
+
+We first gave up on a notice after 2.5 s with no broker answering, and replaced it with a plain fence. That is 1.44 s of
+silence for a room that was playing well, caused by a cut around the registry. It is gone: the grant stays pending, and a
+backend that wants silence revokes.
+
+## Results
+
+`HandoffSilenceTest` with `-Dfiner=10` loses a broker in each of 12 ways, at 71 moments each: every 0.25 ms while the
+messages fly, and every 30 ms after.
+
+| Loss | Silence | For a listener 250 ms away | The call, at worst |
+|---|---|---|---|
+| None | 80 ms | 320 ms | 425 ms |
+| Killed, paused, deaf, mute, or cut from the registry one way or both | 60 to 80 ms | 300 to 320 ms | 2,480 ms |
+| Restarted, or paused for 450 ms | 60 to 80 ms | 300 to 320 ms | 902 ms |
+| Cut from the cells | 80 ms | 320 ms | 425 ms |
+| 350 ms slower each way, capped, or losing half | 60 to 120 ms | 300 to 360 ms | 2,514 ms |
+
+The first sweep passed with deadlines that never moved, for a broker that was killed: no moment fell between its answer to the
+probe and its promise. That broker now hears everything 3 ms late. Each part, taken out by itself:
+
+| Without | Silence |
+|---|---|
+| The shorter life, so that the holder is cut at the promise | 440 ms with no fault |
+| Moving the deadline | 1,700 ms when a broker is lost just before its promise |
+| Committing the wait | until the registry is back, when it is lost during the wait |
+
+On real processes, the outside check with `--partitions --only grant` found no fenced frame in 14 faults. Its longest silences were
+85 to 245 ms for a broker stopped 5, 10 or 20 ms after the call, 124 ms for one capped at 250 kbit/s, and 225 ms with the whole
+registry cut from the cells. Its 21 nodes shared three cores of a busy machine, and the run failed for that: the checker
+itself stalled through the one silence of 545 ms, and timed 12 frames at over 400 ms before any fault.
+
+`hard-handoffs.toml` gives 105 ms in the simulation, on links of 4 to 20 ms. Its one run as 30 processes on those three cores was void,
+and had no fenced frame. It did show a limit. A starved registry left a grant pending for 13 s, in which one broker was
+killed and the other capped, and the room was silent for 6.5 s. We take the cause to be that the first one's successor may not carry the holder.
+
+## Is each step needed?
+
+`tools/model/handoff.pml` models one lane through one notice and one plain fence, with restarts of a bridge and of the broker,
+messages delayed for any time, and a stale leader. Spin finds no violation:
+
+| Cells | Leaders | Deadlines move | States |
+|---|---|---|---|
+| none: leases come from the registry | 2 | yes | 96,180 |
+| 1 | 1 | yes | 549,157 |
+| 2 | 1 | yes | 4,918,753 |
+| 3 | 1 | no | 5,116,837 |
+| 4 | 1 | no | 42,562,822 |
+
+It finds each of 12 planted faults, and reaches the successor after a moved deadline. It leaves out a second grant, a
+slot's next broker, changes of voters, the rule for a lone voter, lying cells, Raft and drift. Those are left to the tests.
+
+| Patch in `tools/mutants` | A test that then fails |
+|---|---|
+| `notice`, `notice-cells-first`, `notice-probe` | `NoticeTest.leavesTheHolderOnTheAirWhileTheRegistryIsCutOff` |
+| `notice-restart` | `NoticeTest.letsNobodyTalkOnThroughABrokerThatRestartedAndForgotItsPromise` |
+| `notice-revoked` | `NoticeTest.answersARevocationInAHandOffOnlyWhenNothingMoreCanBePlayed` |
+| `notice-overtaken` | `NoticeTest.holdsASecondSuccessorBehindTheFirstWhoStartsBeyondACut` |
+| `deadline-life`, `listener-life` | `HandoffTest.givesAContestedFloorToTheHigherGrantAlone` |
+| `deadline-moved` | `HandoffSilenceTest.addsOnlyRoundTripsWhenALaneIsInAnotherRegion` |
+| `deadline-one-leader` | `NoticeTest.letsNoOtherLeaderMoveADeadline` |
+| `whep-life` | `WhepFailoverTest.sendsNothingOfTheLastHolderOnceTheNextCanBePlayedElsewhere` |
+| `socket-life` | `EdgesTest.datesAHoldersLastFramesSoThatABrowserDropsThemOnceTheNextIsHeard` |
