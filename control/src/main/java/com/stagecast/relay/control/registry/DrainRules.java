@@ -60,6 +60,9 @@ final class DrainRules {
 
     /** Throws {@link RefusedException}. */
     void check(Write<?> write) {
+        if (write instanceof Write.RemoveNode removal && !reports.containsKey(removal.name())) {
+            return; // This is how a host that is gone is struck off, however the rest are doing.
+        }
         List<Node> targets = targets(catalog, write);
         for (Node node : targets) {
             if (reports.containsKey(node.name())

@@ -10,15 +10,19 @@ import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Injector;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** What every rig does alike: faults, changes to the cluster, and calls to the registry. */
 public abstract class ClusterRig implements Rig {
+    private static final long STRIKE_OFF_WITHIN_NS = 30 * Timing.SECOND;
+
     /** How the trouble starts that says a fault hit nothing. */
     public static final String MISSED = "no node fitted the fault ";
 
@@ -90,7 +94,7 @@ public abstract class ClusterRig implements Rig {
         replaced.forEach(injector::destroy);
         for (Node old : replaced) {
             enrol(layout.addVoiceServer(cell));
-            change(new Write.RemoveNode(old.name()));
+            strikeOff(old, timer.nowNs() + STRIKE_OFF_WITHIN_NS);
         }
         return replaced;
     }
@@ -125,9 +129,24 @@ public abstract class ClusterRig implements Rig {
         fleet.start(node);
     }
 
+    /** The registry keeps the last server that works, and takes a few seconds to see that this one no longer does. */
+    private void strikeOff(Node destroyed, long giveUpNs) {
+        change(new Write.RemoveNode(destroyed.name()), refusal -> {
+            if (timer.nowNs() < giveUpNs) {
+                timer.at(timer.nowNs() + Timing.SECOND, () -> strikeOff(destroyed, giveUpNs));
+            } else {
+                trouble(refusal);
+            }
+        });
+    }
+
     private void change(Write<?> write) {
+        change(write, this::trouble);
+    }
+
+    private void change(Write<?> write, Consumer<String> refused) {
         if (share().directs()) {
-            backend.insist("rig-" + changes++, write, this::trouble);
+            backend.insist("rig-" + changes++, write, refused);
         }
     }
 }

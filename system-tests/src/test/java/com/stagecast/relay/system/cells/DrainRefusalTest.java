@@ -63,6 +63,17 @@ class DrainRefusalTest {
     }
 
     @Test
+    void removesADeadServerThoughNoOtherWorks() {
+        List<Node> servers =
+                show.cluster.nodes(Role.VOICE).stream().map(SimNode::node).toList();
+        servers.forEach(show.cluster.fleet()::kill);
+        show.runFor(8 * SECOND);
+
+        assertThat(show.cluster.call(new Write.RemoveNode(servers.getFirst().name())))
+                .isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
     void keepsEnoughSeatsForEverybody() {
         List<Fan> fans = new ArrayList<>(show.seat(24, ONE));
         fans.addAll(show.seat(24, TWO));
