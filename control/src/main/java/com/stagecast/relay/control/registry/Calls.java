@@ -98,10 +98,7 @@ final class Calls {
         Command.Call call = new Command.Call(env.random().nextLong(), id, env.wallMs(), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
         if (write instanceof Write.AssignCells assign) {
-            judge(call, open, () -> {
-                DrainRules.checkAssignment(state.catalog(), assign);
-                open(open);
-            });
+            judge(call, open, () -> assign(assign, open));
         } else if (write.withdraws() && !(write instanceof Write.Drain drain && drain.force())) {
             judge(call, open, () -> survey(open));
         } else {
@@ -122,6 +119,22 @@ final class Calls {
                 }
             } catch (RefusedException e) {
                 finish(open, e.toAnswer());
+            }
+        });
+    }
+
+    private void assign(Write.AssignCells write, Open open) {
+        Room room = state.catalog().room(write.room());
+        if (room == null || !DrainRules.shutsOut(state.catalog(), write)) {
+            open(open);
+            return;
+        }
+        survey.<Long>ask(_ -> new Question.Count(room.id()), counts -> {
+            if (counts.byCell().values().stream().allMatch(listeners -> listeners == 0)) {
+                open(open);
+            } else {
+                String why = "the room has listeners, and every cell that it would have is drained. Undrain one first";
+                finish(open, new Answer.Failed<>(Problem.CONFLICT, why));
             }
         });
     }

@@ -51,11 +51,9 @@ final class DrainRules {
         };
     }
 
-    /** A room's listeners move to its new cells at once, so one of those must be open to them. */
-    static void checkAssignment(Catalog catalog, Write.AssignCells write) {
-        if (!write.cells().isEmpty() && write.cells().stream().allMatch(cell -> isDrained(catalog, cell))) {
-            throw conflict("every cell that room \"" + write.room() + "\" would have is drained. Undrain one first");
-        }
+    /** A room's listeners move to its new cells at once, so if it has any, one of those must be open to them. */
+    static boolean shutsOut(Catalog catalog, Write.AssignCells write) {
+        return !write.cells().isEmpty() && write.cells().stream().allMatch(cell -> isDrained(catalog, cell));
     }
 
     /** Throws {@link RefusedException}. */

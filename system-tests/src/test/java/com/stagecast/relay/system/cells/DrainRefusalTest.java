@@ -82,11 +82,13 @@ class DrainRefusalTest {
     }
 
     @Test
-    void assignsNoRoomToDrainedCellsAlone() {
+    void assignsNoRoomWithListenersToDrainedCellsAlone() {
         List<Fan> fans = show.seat(5, ONE);
         show.cluster.ok(drainOf(TWO));
 
         assertRefused(new Write.AssignCells(ROOM, List.of(TWO)), "is drained", fans);
+        show.cluster.ok(new Write.CreateRoom("empty"));
+        show.cluster.ok(new Write.AssignCells("empty", List.of(TWO)));
     }
 
     @ParameterizedTest
