@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Datagrams that wait for their time. Those that are due together leave in the order in which they came. */
 public final class DelayLine {
+    private static final byte[] NOTHING = {};
+
     /** A client's link seldom holds more than one, and then it reads no memory but its own and that datagram's. */
     private @Nullable Held first;
 
     private final PriorityQueue<Held> rest = new PriorityQueue<>(1);
     private final int capacity;
     private final Counter overflow;
+    private long nextNs = Long.MAX_VALUE;
     private long added;
     private int size;
 
@@ -50,19 +53,27 @@ public final class DelayLine {
         } else {
             rest.add(held);
         }
+        nextNs = Math.min(nextNs, dueNs);
         return true;
     }
 
     public void release(long nowNs, Outlet outlet) {
-        while (first != null && first.dueNs <= nowNs) {
+        while (nextNs <= nowNs && first != null) {
             Held held = first;
             first = --size == 0 ? null : rest.remove();
+            nextNs = first == null ? Long.MAX_VALUE : first.dueNs;
             outlet.accept(held.peer, held.bytes, held.bytes.length);
         }
     }
 
     public long nextNs() {
-        return first == null ? Long.MAX_VALUE : first.dueNs;
+        return nextNs;
+    }
+
+    /** Brings the next datagram into the processor's cache. The result means nothing. */
+    public int fetch() {
+        byte[] bytes = first == null ? NOTHING : first.bytes;
+        return bytes.length == 0 ? 0 : bytes[bytes.length / 2] + bytes[bytes.length - 1];
     }
 
     public boolean isEmpty() {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
+import java.util.Collections;
+
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.rig.Layout;
@@ -79,18 +81,20 @@ final class Allotment {
 
     /**
      * Hosts that only listen serve every cell of their region. One that has voice servers plays the listeners of its
-     * own cell if they are to be local, and otherwise those of the region's next cell, so that all cross the network.
+     * own cell if they are to be local, and otherwise those of the region's other cells. Then all cross the network,
+     * and the key exchanges of a cell that rejoins are spread as widely as can be.
      */
     private List<Host> listenerSlots(int cell) {
         List<Integer> neighbours =
                 neighbours(cell).stream().filter(each -> each < firstCells).toList();
-        int next = neighbours.get((neighbours.indexOf(cell) + 1) % neighbours.size());
-        List<Host> shares = new ArrayList<>(inRegion(list.taking(Duty.LISTENERS), cell));
-        shares.removeIf(host -> host.takes(Duty.VOICE));
-        for (Host host : block(Duty.VOICE, list.localShare() > 0 ? cell : next)) {
-            if (host.takes(Duty.LISTENERS)) {
-                neighbours.forEach(_ -> shares.add(host));
-            }
+        List<Integer> others = neighbours.stream().filter(each -> each != cell).toList();
+        List<Integer> lenders = list.localShare() > 0 || others.isEmpty() ? List.of(cell) : others;
+        List<Host> shares = new ArrayList<>();
+        for (int lender : lenders) {
+            inRegion(list.taking(Duty.LISTENERS), cell).stream().filter(host -> !host.takes(Duty.VOICE)).forEach(shares::add);
+            block(Duty.VOICE, lender).stream()
+                    .filter(host -> host.takes(Duty.LISTENERS))
+                    .forEach(host -> shares.addAll(Collections.nCopies(neighbours.size(), host)));
         }
         return byCores(shares.isEmpty() ? list.taking(Duty.LISTENERS) : shares);
     }

@@ -88,6 +88,7 @@ public final class HostRun implements Premises {
             throw new IllegalArgumentException("the start is past, or too near for the nodes to come up");
         }
         Files.createDirectories(out);
+        Collector.takePrecedence();
         director.setZero(System.nanoTime() + (startMs - System.currentTimeMillis()) * Timing.MS);
         Layout layout = plan.layout(this::ip);
         ProcessFleet fleet = new ProcessFleet(plan.scenario(), layout, this);

@@ -144,7 +144,7 @@ final class Visit implements ListenerEvents {
     @Override
     public void onFrame(Frame frame) {
         if (judging && phone != null) {
-            long nowNs = stage.nowNs();
+            long nowNs = stage.fromRig(phone.device.drillNs());
             long concealedNs = phone.playout.concealedNs();
             phone.playout.schedule(frame, phone.device.env().nowNs());
             if (phone.playout.concealedNs() > concealedNs) {
@@ -314,6 +314,11 @@ final class Visit implements ListenerEvents {
         @Override
         public boolean isJoining() {
             return seating == null;
+        }
+
+        @Override
+        public int fetch() {
+            return (int) playout.concealedNs() + ear.fetch();
         }
 
         @Override

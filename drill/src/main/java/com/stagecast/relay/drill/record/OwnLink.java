@@ -11,6 +11,9 @@ import java.util.List;
 public final class OwnLink {
     private static final int MOST_FRAMES_A_DATAGRAM = 3;
 
+    /** Most links never have any, and their listeners are spared a read of memory for each frame. */
+    private boolean hasHistory;
+
     private final Outages outages = new Outages();
 
     /** When each change of address made itself felt, until a frame from after it is played. */
@@ -27,11 +30,13 @@ public final class OwnLink {
 
     /** The link loses everything for this stretch, in one direction or the other. */
     public void onBurst(long fromNs, long untilNs) {
+        hasHistory = true;
         outages.add(fromNs, untilNs);
     }
 
     /** The link or the device holds everything back for this stretch. */
     public void onStall(long fromNs, long untilNs) {
+        hasHistory = true;
         outages.add(fromNs, untilNs);
         if (fromNs > stallUntilNs) {
             earlierStallUntilNs = stallUntilNs;
@@ -43,6 +48,7 @@ public final class OwnLink {
 
     /** What is on its way still arrives, so the silence starts half a round trip later. */
     public void onAddressChange(long nowNs, long linkRoundTripNs) {
+        hasHistory = true;
         roundTripNs = linkRoundTripNs;
         addressChangedNs = nowNs + linkRoundTripNs / 2;
         addressChangesNs.add(addressChangedNs);
@@ -71,7 +77,7 @@ public final class OwnLink {
 
     /** The changes of address that a listener has yet to get over. */
     List<Long> addressChangesNs(long nowNs) {
-        return addressChangesNs.isEmpty()
+        return !hasHistory || addressChangesNs.isEmpty()
                 ? List.of()
                 : addressChangesNs.stream().filter(atNs -> atNs <= nowNs).toList();
     }
@@ -86,7 +92,7 @@ public final class OwnLink {
     }
 
     long outageNs(long fromNs, long toNs) {
-        return outages.sumNs(fromNs, toNs, (startNs, endNs) -> endNs - startNs);
+        return hasHistory ? outages.sumNs(fromNs, toNs, (startNs, endNs) -> endNs - startNs) : 0;
     }
 
     /** The same without the speaker's pauses, for a listener that hears each frame this long after its capture. */
@@ -97,6 +103,9 @@ public final class OwnLink {
     void onSpeech(long captureNs, long nowNs) {
         framesInThisDatagram++;
         lostFrames = 0;
+        if (!hasHistory) {
+            return;
+        }
         outages.forgetBefore(nowNs);
         while (!addressChangesNs.isEmpty() && addressChangesNs.getFirst() <= captureNs) {
             addressChangesNs.removeFirst();

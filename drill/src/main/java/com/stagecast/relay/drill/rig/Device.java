@@ -14,6 +14,11 @@ public interface Device {
             return false;
         }
 
+        /** Brings what it will need for a datagram into the processor's cache. The result means nothing. */
+        default int fetch() {
+            return 0;
+        }
+
         /** The link lost a datagram, whose first byte was {@code type}. */
         default void onLost(boolean inbound, int type, long atNs) {}
 
@@ -29,6 +34,9 @@ public interface Device {
 
     /** Its clocks are not the drill's. */
     Env env();
+
+    /** The drill's clock, at the moment at which the clocks of {@link #env()} stand. */
+    long drillNs();
 
     /** Starts the machine that was built on {@link #env()}. */
     void run(Machine machine);

@@ -142,6 +142,16 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     }
 
     @Override
+    public int fetch() {
+        return inbound.fetch() + outbound.fetch() + (model.timedBursts() ? 1 : 0) + watcher.fetch();
+    }
+
+    @Override
+    public long drillNs() {
+        return clock.nowNs();
+    }
+
+    @Override
     public long onTick() {
         long nowNs = clock.nowNs();
         long machineDueNs = Long.MAX_VALUE;

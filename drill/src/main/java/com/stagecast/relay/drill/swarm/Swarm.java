@@ -50,6 +50,9 @@ public final class Swarm extends Loop {
     private final Wire.Receiver receiver = new Dispatcher();
     private final Consumer<SwarmClient> onTimer = this::onTimer;
 
+    /** When the delivery or the tick that is running began, or 0 between them. */
+    private long stepNs;
+
     private long drainedNs = nowNs();
 
     /** All that had arrived by this time has been read; 0 if this turn could not read it all. */
@@ -115,6 +118,11 @@ public final class Swarm extends Loop {
     /** For any thread: datagrams that were lost because this swarm read them too slowly. */
     public long kernelDrops() {
         return kernelDrops.value();
+    }
+
+    /** The time for clients. It stands still during a delivery and its tick, which would read it twenty times. */
+    public long stepNs() {
+        return stepNs == 0 ? nowNs() : stepNs;
     }
 
     /** For any thread: how many datagrams have come. */
@@ -185,7 +193,9 @@ public final class Swarm extends Loop {
         if (stale && !wire.receiveFor(client.place(), receiver) && emptyNs != 0) {
             emptyNs = wire.receive(receiver) ? nowNs : 0;
         }
+        stepNs = stale ? nowNs() : nowNs;
         tickClient(client);
+        stepNs = 0;
     }
 
     private void tickClient(SwarmClient client) {
@@ -221,13 +231,15 @@ public final class Swarm extends Loop {
                 unclaimed.increment();
                 return;
             }
+            stepNs = nowNs();
             deliver(machine, from, reader.wrap(datagram, length));
             long delayNs = machine instanceof Delaying link ? link.delayNs() : 0;
             if (delayNs == 0) {
                 tickClient(client);
             } else if (delayNs != Long.MAX_VALUE) {
-                timers.schedule(client, nowNs() + delayNs);
+                timers.schedule(client, stepNs + delayNs);
             }
+            stepNs = 0;
         }
     }
 }

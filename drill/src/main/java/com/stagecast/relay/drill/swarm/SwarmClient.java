@@ -54,6 +54,11 @@ public final class SwarmClient implements Env {
         }
     }
 
+    /** See {@link Delaying#fetch}. */
+    int fetch(long ms) {
+        return dueMs == ms && machine instanceof Delaying link ? link.fetch() : 0;
+    }
+
     Wire.Place place() {
         return place;
     }
@@ -65,7 +70,7 @@ public final class SwarmClient implements Env {
 
     @Override
     public long nowNs() {
-        return swarm.nowNs();
+        return swarm.stepNs();
     }
 
     @Override

@@ -19,7 +19,7 @@ public enum Priority {
     /** Or the threads that this one happens to start, such as those for handshakes, would inherit its share. */
     private static final long RESET_ON_FORK = 1;
 
-    final int nice;
+    public final int nice;
 
     Priority(int nice) {
         this.nice = nice;

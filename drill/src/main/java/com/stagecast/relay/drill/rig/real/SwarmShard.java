@@ -29,6 +29,7 @@ public final class SwarmShard implements Shard, AutoCloseable {
     private final Swarm swarm;
     private final Timer clock;
     private final UnaryOperator<Machine> steer;
+    private final StepClock stepClock = new StepClock();
     private final Agenda agenda = new Agenda();
     private final SwarmClient alarm;
     private int ghostsLeft;
@@ -60,7 +61,8 @@ public final class SwarmShard implements Shard, AutoCloseable {
     @Override
     public Device open(long seed, LinkModel link, long wallOffsetMs, Device.Watcher watcher) {
         used = true;
-        return new LinkedDevice(new SwarmPort(), clock, seed, link, wallOffsetMs, watcher);
+        stepClock.set();
+        return new LinkedDevice(new SwarmPort(), stepClock, seed, link, wallOffsetMs, watcher);
     }
 
     @Override
@@ -96,6 +98,27 @@ public final class SwarmShard implements Shard, AutoCloseable {
     @Override
     public void close() {
         swarm.close();
+    }
+
+    /** The drill's clock, which stands still whenever the swarm's does. */
+    private final class StepClock implements Timer {
+        private long aheadNs = Long.MIN_VALUE;
+
+        /** A pause between the two readings would set it behind, so the best of all tries counts. */
+        void set() {
+            long drillNs = clock.nowNs();
+            aheadNs = Math.max(aheadNs, drillNs - swarm.nowNs());
+        }
+
+        @Override
+        public long nowNs() {
+            return swarm.stepNs() + aheadNs;
+        }
+
+        @Override
+        public void at(long timeNs, Runnable task) {
+            clock.at(timeNs, task);
+        }
     }
 
     private final class Alarm implements Machine {
