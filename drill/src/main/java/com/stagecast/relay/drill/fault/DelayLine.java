@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Datagrams that wait for their time. Those that are due together leave in the order in which they came. */
 public final class DelayLine {
-    private static final byte[] NOTHING = {};
-
     /** A client's link seldom holds more than one, and then it reads no memory but its own and that datagram's. */
     private @Nullable Held first;
 
@@ -68,12 +66,6 @@ public final class DelayLine {
 
     public long nextNs() {
         return nextNs;
-    }
-
-    /** Brings the next datagram into the processor's cache. The result means nothing. */
-    public int fetch() {
-        byte[] bytes = first == null ? NOTHING : first.bytes;
-        return bytes.length == 0 ? 0 : bytes[bytes.length / 2] + bytes[bytes.length - 1];
     }
 
     public boolean isEmpty() {

@@ -317,11 +317,6 @@ final class Visit implements ListenerEvents {
         }
 
         @Override
-        public int fetch() {
-            return (int) playout.concealedNs() + ear.fetch();
-        }
-
-        @Override
         public void onLost(boolean inbound, int type, long atNs) {
             if (inbound && type == Datagram.AUDIO) {
                 ear.link().onAudioDatagramLost();

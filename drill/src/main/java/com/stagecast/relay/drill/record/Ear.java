@@ -89,11 +89,6 @@ public final class Ear {
         return link.wasStalled(nowNs - Timing.SECOND, nowNs);
     }
 
-    /** Brings what {@link #onFrame} reads into the processor's cache. The result means nothing. */
-    public int fetch() {
-        return who.listener() + lastSlot + check.slot() + link.lostFrames() + (int) played;
-    }
-
     /** Its wait for a first frame is one for a free seat. */
     public void onOverload() {
         waitsAs = Wait.Kind.OVERLOAD;

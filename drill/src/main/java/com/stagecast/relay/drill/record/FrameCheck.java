@@ -29,11 +29,6 @@ final class FrameCheck {
         this.reigns = tally.reigns(room.number());
     }
 
-    /** Of the last frame that it accepted. */
-    int slot() {
-        return slot;
-    }
-
     /** Returns the frame's slot, or {@link #REJECTED}. */
     int check(Frame frame, long nowNs, Who who) {
         int stamped = Stamp.slot(script, frame.grant(), frame.payload(), nowNs);

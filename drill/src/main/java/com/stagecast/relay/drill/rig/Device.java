@@ -14,11 +14,6 @@ public interface Device {
             return false;
         }
 
-        /** Brings what it will need for a datagram into the processor's cache. The result means nothing. */
-        default int fetch() {
-            return 0;
-        }
-
         /** The link lost a datagram, whose first byte was {@code type}. */
         default void onLost(boolean inbound, int type, long atNs) {}
 

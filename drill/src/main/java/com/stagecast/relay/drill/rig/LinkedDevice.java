@@ -142,11 +142,6 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     }
 
     @Override
-    public int fetch() {
-        return inbound.fetch() + outbound.fetch() + (model.timedBursts() ? 1 : 0) + watcher.fetch();
-    }
-
-    @Override
     public long drillNs() {
         return clock.nowNs();
     }

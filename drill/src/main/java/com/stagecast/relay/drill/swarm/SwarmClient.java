@@ -54,11 +54,6 @@ public final class SwarmClient implements Env {
         }
     }
 
-    /** See {@link Delaying#fetch}. */
-    int fetch(long ms) {
-        return dueMs == ms && machine instanceof Delaying link ? link.fetch() : 0;
-    }
-
     Wire.Place place() {
         return place;
     }

@@ -15,9 +15,6 @@ final class TimerWheel {
 
     private final List<List<SwarmClient>> slots =
             Stream.<List<SwarmClient>>generate(ArrayList::new).limit(SLOTS).toList();
-    /** Keeps the compiler from leaving out the reads. */
-    int fetched;
-
     private long expiredMs;
     /** Until when it is catching up. A timer that is set meanwhile waits for the next call, or that might never end. */
     private long reachedMs;
@@ -39,9 +36,6 @@ final class TimerWheel {
         reachedMs = nowNs / Timing.MS;
         while (expiredMs < reachedMs) {
             List<SwarmClient> slot = slot(++expiredMs);
-            for (int i = 0; i < slot.size(); i++) {
-                fetched += slot.get(i).fetch(expiredMs);
-            }
             for (SwarmClient client : slot) {
                 if (client.dueMs == expiredMs) {
                     client.dueMs = Long.MAX_VALUE;

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
+import java.util.stream.LongStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -78,6 +80,17 @@ class PlanTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> nodes(new Plan(uneven, APART.replace("60", "54"))))
                 .withMessageContaining("need 10 hosts");
+    }
+
+    @Test
+    void aCellThatRejoinsIsPlayedOnTheHostsOfAllOtherCells() {
+        Allotment allotment = new Plan(Scenario.parse(FINAL), TOGETHER).allotment();
+
+        assertThat(LongStream.range(0, 200_000)
+                        .mapToObj(listener -> allotment.hostOf(6 * listener).name())
+                        .collect(Collectors.groupingBy(name -> name, Collectors.counting())))
+                .hasSize(100)
+                .allSatisfy((_, count) -> assertThat(count).isBetween(1950L, 2050L));
     }
 
     @Test
