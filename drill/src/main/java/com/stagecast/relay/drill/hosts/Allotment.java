@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.hosts;
 
-import java.util.Collections;
-
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.rig.Layout;
@@ -9,6 +7,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Spelling;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,7 +90,9 @@ final class Allotment {
         List<Integer> lenders = list.localShare() > 0 || others.isEmpty() ? List.of(cell) : others;
         List<Host> shares = new ArrayList<>();
         for (int lender : lenders) {
-            inRegion(list.taking(Duty.LISTENERS), cell).stream().filter(host -> !host.takes(Duty.VOICE)).forEach(shares::add);
+            inRegion(list.taking(Duty.LISTENERS), cell).stream()
+                    .filter(host -> !host.takes(Duty.VOICE))
+                    .forEach(shares::add);
             block(Duty.VOICE, lender).stream()
                     .filter(host -> host.takes(Duty.LISTENERS))
                     .forEach(host -> shares.addAll(Collections.nCopies(neighbours.size(), host)));

@@ -1,12 +1,11 @@
 package com.stagecast.relay.drill.hosts;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
 import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.linux.Syscall;
-
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** This process's garbage collector. Every client waits while it runs, so it must not itself wait for the relay. */
 final class Collector {
@@ -17,7 +16,8 @@ final class Collector {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 if (nameOf(thread).matches("(GC Thread#\\d+|VM Thread)\n")) {
-                    Syscall.SETPRIORITY.call(0, Long.parseLong(thread.getFileName().toString()), Priority.AUDIO.nice);
+                    Syscall.SETPRIORITY.call(
+                            0, Long.parseLong(thread.getFileName().toString()), Priority.AUDIO.nice);
                 }
             }
         }

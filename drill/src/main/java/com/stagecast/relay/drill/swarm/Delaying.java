@@ -4,5 +4,4 @@ package com.stagecast.relay.drill.swarm;
 public interface Delaying {
     /** For how long it put the last datagram aside: 0 if it acted on it, and {@link Long#MAX_VALUE} if it lost it. */
     long delayNs();
-
 }
