@@ -16,6 +16,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 ## The floor and the records
 
 - [The barrier, and fast hand-off](barrier.md)
+- [The holder talks on until a hand-off can finish](notice.md)
 - [The broker's lease is one second](lease-length.md)
 - [How brokers are chosen, fenced and replaced](replacing-brokers.md)
 - [The disk rule: distrust the disk at every start](disk-rule.md)
