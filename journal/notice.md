@@ -88,10 +88,17 @@ probe and its promise. That broker now hears everything 3 ms late. Each part, ta
 | Moving the deadline | 1,700 ms when a broker is lost just before its promise |
 | Committing the wait | until the registry is back, when it is lost during the wait |
 
-On real processes, the outside check with `--partitions --only grant` found no fenced frame in 14 faults. Its longest silences were
-85 to 245 ms for a broker stopped 5, 10 or 20 ms after the call, 124 ms for one capped at 250 kbit/s, and 225 ms with the whole
-registry cut from the cells. Its 21 nodes shared three cores of a busy machine, and the run failed for that: the checker
-itself stalled through the one silence of 545 ms, and timed 12 frames at over 400 ms before any fault.
+On real processes, the outside check ran twice with `--partitions --only grant`, its 21 nodes on three cores of a busy machine.
+Neither run had a fenced frame in its 14 faults. The first failed: the checker itself stalled through a silence of 545 ms,
+and timed 12 frames at over 400 ms before any fault. The second passed.
+
+| Longest gap for any listener, stalls of the machine included | Seed 1 | Seed 2 |
+|---|---|---|
+| No fault | 190 ms | 300 ms |
+| A broker stopped 5, 10 or 20 ms after the call | 245, 145, 106 ms | 323, 158, 115 ms |
+| A broker capped at 250 kbit/s | 124 ms | 142 ms |
+| The registry's leader cut from the cells | 403 ms | 275 ms |
+| The whole registry cut from the cells | 225 ms | 182 ms |
 
 `hard-handoffs.toml` gives 105 ms in the simulation, on links of 4 to 20 ms. Its one run as 30 processes on those three cores was void,
 and had no fenced frame. It did show a limit. A starved registry left a grant pending for 13 s, in which one broker was
