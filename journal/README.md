@@ -22,6 +22,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [The disk rule: distrust the disk at every start](disk-rule.md)
 - [A leader that cannot work hands over](cut-off-leaders.md)
 - [Operations that cannot silence or unfence a show](safe-operations.md)
+- [Refusing what will not fit](running-out-of-memory.md)
 - [Any member answers, from its own log](serving-the-api.md)
 - [The directory: claims under tenures, and batches at two levels](directory.md)
 
