@@ -154,6 +154,7 @@ public final class Registry implements Machine, Operations {
         String named = Objects.requireNonNullElse(log.leader(), "");
         if (leading != log.isLeader() || !leader.equals(named)) {
             leading = log.isLeader();
+            mesh.feed().setLeads(leading);
             leader = named;
             barrier.reset();
             turnstile.reset();

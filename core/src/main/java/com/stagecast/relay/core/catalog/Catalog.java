@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -25,6 +26,7 @@ public final class Catalog {
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
     private long version;
+    private boolean catchingUp;
     private long weight;
 
     /** Starts at version 0, which knows only whom to ask for the real catalog. */
@@ -39,6 +41,20 @@ public final class Catalog {
     /** The {@link Weight} of all its records. */
     public long weight() {
         return weight;
+    }
+
+    /** Whether it is as new as the registry's, as far as its role can know. */
+    public boolean hasCaughtUp() {
+        return version > 0 && !catchingUp;
+    }
+
+    public void setCatchingUp(boolean behind) {
+        catchingUp = behind;
+    }
+
+    /** What to tell a client that names a room which is not here. */
+    public Reason whyNoRoom() {
+        return hasCaughtUp() ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
     }
 
     /** Takes the entry that makes the next version. */

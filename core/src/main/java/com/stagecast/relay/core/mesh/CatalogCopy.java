@@ -1,140 +1,66 @@
 package com.stagecast.relay.core.mesh;
 
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
-import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
-/** Sends a whole catalog in pages, and puts one together from them. The receiver asks for each burst. */
-final class CatalogCopy {
-    private static final int PAGES_PER_ASK = 32;
-    private static final long STALLED_NS = 150 * Timing.MS;
-    private static final long GIVE_UP_NS = Timing.SECOND;
+/**
+ * A whole catalog, as it goes from a {@link CopySource} to a {@link CopyFetch}. Packing and unpacking are safe on any
+ * thread, and too slow for one that carries audio.
+ *
+ * @param sealedEntries the last few that led to this version, so that the receiver can serve a neighbour who lacks them
+ */
+record CatalogCopy(long version, List<Entry> records, List<byte[]> sealedEntries) {
+    static final int PAGE_BYTES = 1160;
+    static final int PAGES_PER_ASK = 32;
 
-    private final Env env;
-    private final Catalog catalog;
-    private final BiConsumer<Long, List<Entry>> onWhole;
-    private final Writer out = new Writer();
-
-    private List<Entry> offered = List.of();
-    private long offeredVersion;
-    private long offeredUsedNs;
-    private long askedNs;
-
-    private @Nullable Link source;
-    private List<Entry> received = new ArrayList<>();
-    private final Map<Integer, Page> early = new HashMap<>(); // pages that overtook others, by their first entry
-    private long receivedVersion;
-    private long receivedAtNs;
-
-    private record Page(List<Entry> entries, boolean endsBurst) {}
-
-    CatalogCopy(Env env, Catalog catalog, BiConsumer<Long, List<Entry>> onWhole) {
-        this.env = env;
-        this.catalog = catalog;
-        this.onWhole = onWhole;
-    }
-
-    /** Continues the copy of that version from an entry, or starts the one that we have on offer. */
-    void sendPages(Link link, long version, int from) {
-        long now = env.nowNs();
-        askedNs = now;
-        if (version != offeredVersion || offeredVersion == 0) {
-            // A copy stays on offer while anybody reads it, so that followers do not keep restarting each other.
-            if (offeredVersion == 0 || (offeredVersion != catalog.version() && now - offeredUsedNs > GIVE_UP_NS)) {
-                offered = catalog.entries();
-                offeredVersion = catalog.version();
-            }
-        } else {
-            offeredUsedNs = now;
+    /** Names a packed copy. Two of one version may differ, and their pages must not be mixed. */
+    record Label(long version, long checksum, int bytes) {
+        int pages() {
+            return Math.ceilDiv(bytes, PAGE_BYTES);
         }
-        int next = version == offeredVersion ? from : 0;
-        for (int left = PAGES_PER_ASK; left > 0 && next < offered.size(); left--) {
-            out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.PAGE);
-            out.varint(offeredVersion).varint(offered.size()).varint(next).bool(left == 1);
-            for (; next < offered.size(); next++) {
-                int before = out.length();
-                Entry.write(out, offered.get(next));
-                if (out.length() > Datagram.MAX_MESSAGE_BYTES) {
-                    out.truncate(before);
-                    break;
-                }
-            }
-            link.send(out);
+
+        int bytesOf(int page) {
+            return Math.min(PAGE_BYTES, bytes - page * PAGE_BYTES);
+        }
+
+        Writer write(Writer out) {
+            return out.varint(version).varint(checksum).varint(bytes);
+        }
+
+        static Label read(Reader in) {
+            return new Label(in.varint(), in.varint(), in.count());
         }
     }
 
-    /** Lets go of a copy that nobody reads any more, and with it of rooms that have ended since. */
-    void withdrawIfUnread(long now) {
-        if (now - askedNs > GIVE_UP_NS) {
-            offered = List.of();
-            offeredVersion = 0;
+    byte[] pack() {
+        Writer plain = new Writer().varint(version).list(records, Entry::write).list(sealedEntries, Writer::bytes);
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+                OutputStream out = new DeflaterOutputStream(packed, deflater)) {
+            out.write(plain.array(), 0, plain.length());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        return packed.toByteArray();
     }
 
-    /** Asks again if a copy has stalled, and says whether one is still under way. */
-    boolean resume(long now) {
-        if (source != null && now - receivedAtNs > GIVE_UP_NS) {
-            source = null;
+    static CatalogCopy unpack(byte[] packed) {
+        try (InputStream plain = new InflaterInputStream(new ByteArrayInputStream(packed))) {
+            Reader in = new Reader(plain.readAllBytes());
+            return new CatalogCopy(in.varint(), in.list(Entry::read), in.list(Reader::bytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        if (source != null && now - receivedAtNs > STALLED_NS) {
-            askForMore(source);
-        }
-        return source != null;
-    }
-
-    void onPage(Link link, Reader in) {
-        long version = in.varint();
-        int total = in.count();
-        int first = in.count();
-        boolean endsBurst = in.bool();
-        if (first < total
-                && version > catalog.version()
-                && (source == null || (source == link && version != receivedVersion))) {
-            source = link;
-            received = new ArrayList<>();
-            early.clear();
-            receivedVersion = version;
-            receivedAtNs = env.nowNs();
-        }
-        if (source != link || version != receivedVersion || first < received.size()) {
-            return;
-        }
-        List<Entry> entries = new ArrayList<>();
-        while (in.remaining() > 0) {
-            entries.add(Entry.read(in));
-        }
-        if (first == received.size() || early.size() < 2 * PAGES_PER_ASK) {
-            early.put(first, new Page(entries, endsBurst));
-        }
-        boolean burstIsIn = false;
-        for (Page page = early.remove(received.size()); page != null; page = early.remove(received.size())) {
-            received.addAll(page.entries());
-            receivedAtNs = env.nowNs();
-            burstIsIn |= page.endsBurst();
-        }
-        if (received.size() >= total) {
-            if (version > catalog.version()) {
-                onWhole.accept(version, received);
-            }
-            source = null;
-            received = new ArrayList<>();
-        } else if (burstIsIn) {
-            askForMore(link);
-        }
-    }
-
-    private void askForMore(Link link) {
-        out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_PAGES);
-        link.send(out.varint(receivedVersion).varint(received.size()));
     }
 }

@@ -37,9 +37,20 @@ public final class CatalogFeed {
     /** The most that one entry may take, written out. The registry refuses anything larger. */
     public static final int MAX_ENTRY_BYTES = 1100;
 
+    /** A gauge: 1 while the role's catalog {@link Catalog#hasCaughtUp has caught up}. */
+    public static final String CAUGHT_UP_GAUGE = "catalog_caught_up";
+
     private static final int KEPT = 1 << 14;
+
+    /** The entries that go with a whole copy. A role that starts reads a history no longer than this instead. */
+    private static final int KEPT_IN_COPY = 1 << 10;
+
     private static final int SEAL_BYTES = 16;
     private static final int DATAGRAMS_PER_ASK = 16;
+
+    /** Datagrams of new entries that wait while older ones are fetched: 5 MB at most, and seconds of a busy registry. */
+    private static final int MAX_EARLY = 1 << 12;
+
     private static final long ASK_AGAIN_NS = 50 * Timing.MS;
 
     /** Voice servers are many and no barrier waits for them, so they are sent entries in larger batches. */
@@ -50,7 +61,9 @@ public final class CatalogFeed {
     private final Keyring keys;
     private final Collection<Link> links;
     private final Catalog catalog;
-    private final CatalogCopy copy;
+    private final CopySource copySource;
+    private final CopyReceiver copyReceiver;
+    private final Currency currency;
     private final Capacities capacities;
     private final KeptRemovals keptRemovals;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
@@ -90,12 +103,11 @@ public final class CatalogFeed {
         this.keys = context.keys();
         this.links = links;
         catalog = new Catalog(context.seeds());
+        copySource = new CopySource(env, this::copy);
+        copyReceiver = new CopyReceiver(env, catalog, this::onCopy);
+        currency = new Currency(env, role, catalog, links);
         capacities = new Capacities(context, role, catalog, links);
         keptRemovals = new KeptRemovals(catalog, links);
-        copy = new CatalogCopy(env, catalog, (version, entries) -> {
-            keptRemovals.restore(version, entries);
-            onRestored();
-        });
     }
 
     Catalog catalog() {
@@ -124,6 +136,11 @@ public final class CatalogFeed {
         append(entry, bytes.toBytes(), seal(keys.current().used().coreKey(), catalog.version() + 1, bytes.toBytes()));
     }
 
+    /** For the registry: says whether this member leads, and so has every entry that was ever committed. */
+    public void setLeads(boolean leads) {
+        currency.setLeads(leads);
+    }
+
     /** Replaces the whole catalog, as the registry does from a snapshot. */
     public void restore(long version, List<Entry> entries) {
         catalog.restore(version, entries);
@@ -139,6 +156,31 @@ public final class CatalogFeed {
     long onTick(long now) {
         capacities.tend(now);
         keptRemovals.onTick(now);
+        currency.review(now);
+        copySource.withdrawIfUnread(now);
+        return Math.min(copyReceiver.onTick(now), push(now));
+    }
+
+    private CatalogCopy copy() {
+        int kept = sealedEntries.size();
+        List<byte[]> newest = List.copyOf(sealedEntries.subList(Math.max(0, kept - KEPT_IN_COPY), kept));
+        return new CatalogCopy(catalog.version(), catalog.entries(), newest);
+    }
+
+    private void onCopy(CatalogCopy copy) {
+        keptRemovals.restore(copy.version(), copy.records());
+        onRestored();
+        sealedEntries.addAll(copy.sealedEntries());
+        takeEarly();
+    }
+
+    private void takeEarly() {
+        while (!early.isEmpty() && early.firstKey() <= catalog.version()) {
+            early.pollFirstEntry().getValue().run();
+        }
+    }
+
+    private long push(long now) {
         if (pushedVersion == catalog.version()) {
             return Long.MAX_VALUE;
         }
@@ -158,12 +200,13 @@ public final class CatalogFeed {
     /** Notes that a neighbour has a version, and asks it for what we lack. */
     public void onClaim(Link link, long version) {
         link.claims(version);
+        currency.onNews();
         long now = env.nowNs();
         if (version <= catalog.version()) {
             return;
         }
         if (Topology.follows(role, link.role())) {
-            if (now >= askAtNs && !copy.resume(now)) {
+            if (now >= askAtNs && !copyReceiver.isBusy()) {
                 askAtNs = now + ASK_AGAIN_NS;
                 ask(link);
             }
@@ -178,22 +221,21 @@ public final class CatalogFeed {
             case WANT_ENTRIES -> {
                 long after = in.varint();
                 boolean askedByBroker = role == Role.BRIDGE && link.role() == Role.BROKER;
-                if (isKept(after) && (served || askedByBroker)) {
+                boolean copyIsQuicker = after == 0 && catalog.version() > KEPT_IN_COPY;
+                if (isKept(after) && !copyIsQuicker && (served || askedByBroker)) {
                     sendEntries(link, after);
                 } else if (served && after < catalog.version()) {
-                    copy.sendPages(link, 0, 0);
+                    copySource.offerTo(link);
                 }
             }
             case WANT_PAGES -> {
                 if (served) {
-                    copy.sendPages(link, in.varint(), in.count());
+                    copySource.onAsk(link, in);
                 }
             }
             case ENTRIES -> {
                 onEntries(link, in.raw(in.remaining()));
-                while (!early.isEmpty() && early.firstKey() <= catalog.version()) {
-                    early.pollFirstEntry().getValue().run();
-                }
+                takeEarly();
             }
             case CAPACITY -> capacities.onMessage(link, in);
             case KEPT_REMOVALS -> {
@@ -205,7 +247,7 @@ public final class CatalogFeed {
             }
             case PAGE -> {
                 if (Topology.follows(role, link.role())) {
-                    copy.onPage(link, in);
+                    copyReceiver.onPage(link, in);
                 }
             }
         }
@@ -252,7 +294,7 @@ public final class CatalogFeed {
         long before = catalog.version();
         if (trusted && version > before) {
             early.put(version, () -> onEntries(link, message));
-            if (early.size() > 2 * DATAGRAMS_PER_ASK) {
+            if (early.size() > MAX_EARLY) {
                 early.pollLastEntry();
             }
         }
@@ -290,7 +332,7 @@ public final class CatalogFeed {
 
     private void changed(@Nullable Entry entry) {
         env.counters().get("catalog_version").set(catalog.version());
-        copy.withdrawIfUnread(env.nowNs());
+        currency.onNews();
         Change change = new Change(entry);
         watchers.forEach(watcher -> watcher.accept(change));
     }

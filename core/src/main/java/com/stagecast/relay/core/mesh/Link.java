@@ -25,6 +25,9 @@ public final class Link {
      */
     private static final long MESSAGE_COST_NS = Timing.SECOND / 5000;
 
+    /** The pace at which a whole catalog may be fetched: 12,800 pages a second, or about 130 Mbit/s. */
+    static final long PAGE_COST_NS = Timing.SECOND / 12_800;
+
     private final Env env;
     private final String node;
     private final Role role;
@@ -33,6 +36,7 @@ public final class Link {
     private final Answers answers;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private final Allowance signatures = new Allowance(PING_INTERVAL_NS / 2, Timing.SECOND);
+    private final Allowance pages = new Allowance(PAGE_COST_NS, 100 * Timing.MS);
     private @Nullable Session session;
     private @Nullable Credential credential;
     private @Nullable Session displaced;
@@ -41,6 +45,7 @@ public final class Link {
     private PeerClock clock = new PeerClock();
     private long heardNs;
     private long catalogVersion;
+    private boolean caughtUp;
     private String build = "";
     private int sessions;
 
@@ -158,6 +163,11 @@ public final class Link {
         return signatures.trySpend(env.nowNs());
     }
 
+    /** Spends from the pages of the catalog that the other end may make us send. */
+    boolean mayCostAPage() {
+        return pages.trySpend(env.nowNs());
+    }
+
     /** Forgets its sessions, so that nothing more is sent on them. */
     void cut() {
         session = displaced = null;
@@ -171,6 +181,7 @@ public final class Link {
         session = newSession;
         clock = new PeerClock();
         catalogVersion = 0;
+        caughtUp = false;
         sessions++;
         heard();
     }
@@ -188,6 +199,15 @@ public final class Link {
 
     void claims(long version) {
         catalogVersion = version;
+    }
+
+    /** Whether the other end last said that its catalog has caught up. */
+    boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    void claimsCaughtUp(boolean claim) {
+        caughtUp = claim;
     }
 
     @Override

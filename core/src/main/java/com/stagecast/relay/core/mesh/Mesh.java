@@ -60,6 +60,7 @@ public final class Mesh implements Machine {
     private @Nullable Guests guests;
     private Map<String, Node> peers = Map.of();
     private boolean nodesChanged = true;
+    private boolean saidCaughtUp;
     private long pingAtNs;
 
     /** Reads one topic's messages. It checks {@link Link#role()} itself, and may throw {@link MalformedException}. */
@@ -150,10 +151,11 @@ public final class Mesh implements Machine {
     @Override
     public long onTick() {
         long now = env.nowNs();
-        if (nodesChanged || now >= pingAtNs) {
+        long next = feed.onTick(now);
+        if (nodesChanged || now >= pingAtNs || saidCaughtUp != catalog().hasCaughtUp()) {
             tendLinks(now);
         }
-        long next = Math.min(pingAtNs, feed.onTick(now));
+        next = Math.min(next, pingAtNs);
         if (!calls.isEmpty()) {
             for (Call call : calls.values()) {
                 next = Math.min(next, call.dialer().onTick());
@@ -229,6 +231,7 @@ public final class Mesh implements Machine {
 
     private void tendLinks(long now) {
         pingAtNs = now + Link.PING_INTERVAL_NS;
+        saidCaughtUp = catalog().hasCaughtUp();
         handshakes.expire();
         if (nodesChanged) {
             nodesChanged = false;
@@ -310,13 +313,15 @@ public final class Mesh implements Machine {
                 .choice(Topic.PING)
                 .varint(env.nowNs())
                 .varint(catalog().version())
-                .text(Build.VERSION));
+                .text(Build.VERSION)
+.bool(catalog().hasCaughtUp()));
     }
 
     private void onPing(Link link, Reader in) {
         link.send(out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000));
         feed.onClaim(link, in.varint());
         link.runs(in.text());
+        link.claimsCaughtUp(in.bool());
     }
 
     private void onPong(Link link, Reader in) {

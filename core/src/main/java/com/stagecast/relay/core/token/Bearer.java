@@ -48,7 +48,7 @@ public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom)
         }
         Room room = catalog.room(claims.room());
         if (room == null) {
-            return new Refused(catalog.version() == 0 ? Reason.UNAVAILABLE : Reason.NO_SUCH_ROOM);
+            return new Refused(catalog.whyNoRoom());
         } else if (resumedRoom != 0 && resumedRoom != room.id()) {
             return new Refused(Reason.BAD_TOKEN);
         }

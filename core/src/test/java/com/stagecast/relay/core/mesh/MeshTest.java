@@ -20,8 +20,10 @@ import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.Network;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ class MeshTest {
     private static final Node BRIDGE = node(3, Role.BRIDGE, "one");
     private static final Node DIRECTORY = node(4, Role.DIRECTORY, "one");
     private static final Node VOICE = node(5, Role.VOICE, "one");
+    private static final List<Node> CELL = List.of(BRIDGE, DIRECTORY, VOICE);
     private static final List<Node> NODES = List.of(REGISTRY, BROKER, BRIDGE, DIRECTORY, VOICE);
 
     private final World world = new World(1);
@@ -61,6 +64,7 @@ class MeshTest {
         });
         NODES.forEach(node -> start(node, Provision.of(clusterKey, node)));
         NODES.forEach(meshes.get(REGISTRY).feed()::publish);
+        meshes.get(REGISTRY).feed().setLeads(true);
         world.runFor(2 * SECOND);
     }
 
@@ -98,6 +102,105 @@ class MeshTest {
         start(VOICE, Provision.of(clusterKey, VOICE));
         world.runFor(SECOND);
         assertCurrent(VOICE);
+    }
+
+    @Test
+    void startsAFarCellOfABusyClusterInSecondsAndCallsItCaughtUpOnlyThen() {
+        createRooms(100_000);
+        world.runFor(10 * SECOND);
+        restartTheCellFarAway();
+
+        runUntilTheCellHasCaughtUp(3 * SECOND);
+    }
+
+    @Test
+    void takesACopyRatherThanALongHistoryThatIsStillKept() {
+        createRooms(15_000);
+        world.runFor(2 * SECOND);
+        restartTheCellFarAway();
+
+        runUntilTheCellHasCaughtUp(3 * SECOND);
+    }
+
+    @Test
+    void callsNoRoleCaughtUpWhoseSourcesHaveNot() {
+        NODES.forEach(node -> start(node, Provision.of(clusterKey, node)));
+        NODES.forEach(meshes.get(REGISTRY).feed()::publish); // as a member replays its disk, before any election
+        world.runFor(3 * SECOND);
+        NODES.forEach(this::assertCurrent);
+        assertThat(NODES).noneMatch(this::hasCaughtUp);
+        assertThat(meshes.get(VOICE).catalog().whyNoRoom()).isEqualTo(Reason.UNAVAILABLE);
+
+        processes.get(REGISTRY).post(() -> meshes.get(REGISTRY).feed().setLeads(true));
+        world.runFor(10 * MS);
+        assertThat(NODES).allMatch(this::hasCaughtUp);
+        assertThat(meshes.get(VOICE).catalog().whyNoRoom()).isEqualTo(Reason.NO_SUCH_ROOM);
+    }
+
+    @Test
+    void staysCaughtUpWithoutTheRegistryAndPassesThatOn() {
+        processes.get(REGISTRY).kill();
+        List.of(BRIDGE, VOICE).forEach(node -> start(node, Provision.of(clusterKey, node)));
+        world.runFor(10 * SECOND);
+
+        assertThat(List.of(BROKER, BRIDGE, VOICE)).allMatch(this::hasCaughtUp);
+    }
+
+    @Test
+    void ceasesToBeCaughtUpWhileItKnowsOfEntriesThatItCannotGet() {
+        world.setNetwork((_, to, bytes, arrive) -> {
+            if (!to.equals(address(VOICE)) || bytes.length < 500) {
+                arrive.accept(MS);
+            }
+        });
+        createRooms(100);
+        world.runFor(2 * SECOND);
+        assertThat(hasCaughtUp(VOICE)).isFalse();
+
+        world.setNetwork(Network.withDelay(MS));
+        world.runFor(SECOND);
+        assertThat(hasCaughtUp(VOICE)).isTrue();
+    }
+
+    @Test
+    void sendsACellNoMorePagesThanItsPaceHoweverOftenItAsks() {
+        createRooms(2000);
+        world.runFor(SECOND);
+        Link link = meshes.get(BRIDGE).link(BROKER.name(), Role.BROKER);
+        List<CatalogCopy.Label> labels = new ArrayList<>();
+        meshes.get(BRIDGE).on(Topic.CATALOG, (_, in) -> {
+            if (in.choice(CatalogFeed.Kind.values()) == CatalogFeed.Kind.PAGE) {
+                labels.add(CatalogCopy.Label.read(in));
+            }
+        });
+        link.send(new Writer().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_ENTRIES).varint(0));
+        world.runFor(10 * MS);
+        Writer ask = new Writer().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_PAGES);
+        labels.getFirst().write(ask).varint(0).varint(1_000_000);
+        for (int i = 0; i < 1000; i++) {
+            link.send(ask);
+            world.runFor(MS);
+        }
+
+        assertThat(labels).hasSizeBetween(12_000, 14_200);
+    }
+
+    @Test
+    void letsABrokerCatchUpFromABridgeThatHasJustTakenAWholeCopy() {
+        createRooms(2000);
+        world.runFor(SECOND);
+        processes.get(BRIDGE).kill();
+        lost = (from, to) -> from.equals(address(REGISTRY)) && to.equals(address(BROKER));
+        createRooms(3);
+        world.runFor(SECOND);
+        BiPredicate<Address, Address> cut = lost;
+        lost = cut.or((from, to) -> from.equals(address(BROKER)));
+        start(BRIDGE, Provision.of(clusterKey, BRIDGE));
+        world.runFor(SECOND);
+        lost = cut;
+        world.runFor(3 * SECOND);
+
+        assertCurrent(BROKER);
     }
 
     @Test
@@ -222,6 +325,41 @@ class MeshTest {
         assertCurrent(VOICE);
     }
 
+    /** At a round trip of 150 ms from the broker and the registry, with 2% loss. */
+    private void restartTheCellFarAway() {
+        world.setNetwork((from, to, _, arrive) -> {
+            if (isInCell(from) == isInCell(to)) {
+                arrive.accept(MS);
+            } else if (world.random().nextInt(100) >= 2) {
+                arrive.accept(75 * MS);
+            }
+        });
+        CELL.forEach(node -> start(node, Provision.of(clusterKey, node)));
+    }
+
+    /** The registry meanwhile makes 1,000 entries a second. */
+    private void runUntilTheCellHasCaughtUp(long withinNs) {
+        long before = meshes.get(REGISTRY).catalog().version();
+        long endNs = world.nowNs() + withinNs;
+        while (!CELL.stream().allMatch(this::hasCaughtUp)) {
+            assertThat(world.nowNs()).isLessThan(endNs);
+            createRooms(10);
+            world.runFor(10 * MS);
+            assertThat(CELL.stream().filter(this::hasCaughtUp))
+                    .allMatch(node -> meshes.get(node).catalog().version() >= before);
+        }
+        world.runFor(2 * SECOND);
+        NODES.forEach(this::assertCurrent);
+    }
+
+    private boolean hasCaughtUp(Node node) {
+        return processes.get(node).counters().get(CatalogFeed.CAUGHT_UP_GAUGE).value() > 0;
+    }
+
+    private static boolean isInCell(Address address) {
+        return !address.equals(address(REGISTRY)) && !address.equals(address(BROKER));
+    }
+
     private void assertVoiceIsCutOff() {
         createRooms(1);
         world.runFor(10 * SECOND);
@@ -249,7 +387,9 @@ class MeshTest {
         processes.get(REGISTRY).post(() -> {
             for (int i = 0; i < count; i++) {
                 long id = registry.catalog().version() + 1;
-                registry.feed().publish(new Room(id, "room-" + id, List.of(), 0, 1, false, Floor.FREE));
+                String name = "room-" + Long.toHexString(world.random().nextLong());
+                Floor floor = new Floor(id, "user-" + world.random().nextInt(100_000_000), false);
+                registry.feed().publish(new Room(id, name, List.of(), 0, 1, false, floor));
             }
         });
     }

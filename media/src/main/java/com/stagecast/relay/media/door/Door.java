@@ -79,7 +79,7 @@ public final class Door {
     public Route route(Locate locate) {
         Room room = catalog.room(locate.room());
         if (room == null) {
-            return new Route.Unknown(catalog.version() == 0 ? Reason.UNAVAILABLE : Reason.NO_SUCH_ROOM);
+            return new Route.Unknown(catalog.whyNoRoom());
         }
         return locate.purpose() == Locate.Purpose.SPEAK
                 ? new Route.Brokers(broker(room, Lane.A), broker(room, Lane.B))

@@ -42,7 +42,7 @@ public sealed interface Route {
     /** For a speaker. A lane's broker is null while its slot is vacant. */
     record Brokers(@Nullable Address laneA, @Nullable Address laneB) implements Route {}
 
-    /** The door does not know the room, or has no catalog yet. */
+    /** The door does not know the room, or its catalog has not caught up. */
     record Unknown(Reason reason) implements Route {}
 
     /** Leaves off the last referrals if they would make it longer than a {@link Locate}. */

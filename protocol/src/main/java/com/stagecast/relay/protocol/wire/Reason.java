@@ -10,7 +10,7 @@ public enum Reason {
     /** The room is not assigned to this server's cell, or is carried by another broker. */
     WRONG_SERVER,
     OVERLOADED,
-    /** The server has no catalog yet, or its directory has no majority. */
+    /** The server's catalog has not caught up, or its directory has no majority. */
     UNAVAILABLE,
     DRAINING,
     /** A newer connection of the same participant took over. */

@@ -35,7 +35,7 @@ final class Departure {
     /** To be asked often, from the node's start on, and on the catalog's thread. */
     boolean isDue(Catalog catalog, long wallMs) {
         Node self = catalog.node(name);
-        if (catalog.version() == 0 || self == null) {
+        if (!catalog.hasCaughtUp() || self == null) {
             return false;
         }
         if (inheritedDeadlineMs == UNKNOWN) {

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
@@ -141,8 +142,8 @@ public final class RunningNode implements AutoCloseable {
                 }
             }
             health.watch(label(role), loop);
-            Counter catalogVersion = loop.counters().get("catalog_version");
-            health.readyWhen(label(role) + " has no catalog yet", () -> catalogVersion.value() > 0);
+            Counter caughtUp = loop.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
+            health.readyWhen(label(role) + " has not caught up with the catalog", () -> caughtUp.value() > 0);
         }
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
     }

@@ -166,7 +166,7 @@ class RunningNodeTest {
         running.add(RunningNode.start(dir, "two", Hooks.NONE));
 
         assertThat(probe("two", "/livez")).isEqualTo("ok\n");
-        assertThat(probe("two", "/readyz")).contains("broker has no catalog yet");
+        assertThat(probe("two", "/readyz")).contains("broker has not caught up with the catalog");
     }
 
     @Test

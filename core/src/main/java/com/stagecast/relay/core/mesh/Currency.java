@@ -1,0 +1,72 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Collection;
+
+/**
+ * Decides whether a role's catalog has caught up. It has once it holds all that its sources claim, and one of them has
+ * caught up itself; the registry's leader is where that begins. A role that loses its sources stays as it was, since
+ * audio goes on without the registry.
+ */
+final class Currency {
+    /** How long a role that had caught up may take over one claim: a few lost datagrams on the longest path. */
+    private static final long LAG_NS = Timing.SECOND;
+
+    private final Role role;
+    private final Catalog catalog;
+    private final Collection<Link> links;
+    private final Counter gauge;
+    private boolean leads;
+    private boolean news;
+    private long dueVersion;
+    private long dueAtNs;
+
+    Currency(Env env, Role role, Catalog catalog, Collection<Link> links) {
+        this.role = role;
+        this.catalog = catalog;
+        this.links = links;
+        gauge = env.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
+        catalog.setCatchingUp(true);
+    }
+
+    void setLeads(boolean leading) {
+        leads = leading;
+        news = true;
+    }
+
+    /** Notes that the catalog or a neighbour's claim has changed. */
+    void onNews() {
+        news = true;
+    }
+
+    private boolean isSource(Link link) {
+        return role == Role.REGISTRY ? link.role() == Role.REGISTRY : Topology.follows(role, link.role());
+    }
+
+    void review(long now) {
+        if (!news) {
+            return;
+        }
+        news = false;
+        long claimed = 0;
+        boolean vouched = leads;
+        for (Link link : links) {
+            if (isSource(link) && link.isUp()) {
+                claimed = Math.max(claimed, link.catalogVersion());
+                vouched |= link.hasCaughtUp();
+            }
+        }
+        long version = catalog.version();
+        if (version >= Math.min(dueVersion, claimed)) {
+            dueVersion = claimed;
+            dueAtNs = now + LAG_NS;
+        }
+        boolean caughtUp = catalog.hasCaughtUp() ? now < dueAtNs : vouched && version >= claimed;
+        catalog.setCatchingUp(!caughtUp);
+        gauge.set(catalog.hasCaughtUp() ? 1 : 0);
+    }
+}
