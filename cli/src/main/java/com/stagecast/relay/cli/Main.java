@@ -22,6 +22,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,8 +42,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         description = "A live voice relay.",
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             UpCommand.class,
             DownCommand.class,
             TokenCommand.class,
@@ -57,21 +60,24 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SpeakCommand.class,
             ListenCommand.class,
             RecordsCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        // Reading every command's options takes longer than a node needs to bind its ports.
+        boolean isNode = args.length > 0 && args[0].equals(NodeCommand.NAME);
+        System.exit((isNode ? of(Stream.of(NodeCommand.class)) : commandLine()).execute(args));
     }
 
     /** The product's commands, and any that a module outside it adds. */
     public static CommandLine commandLine(Object... moreCommands) {
+        return of(Stream.concat(COMMANDS.stream(), Stream.of(moreCommands)));
+    }
+
+    private static CommandLine of(Stream<?> commands) {
         CommandLine stagecast = new CommandLine(new Main());
-        for (Object command : moreCommands) {
-            stagecast.addSubcommand(command);
-        }
+        commands.forEach(stagecast::addSubcommand);
         stagecast
                 .getCommandSpec()
                 .usageMessage()

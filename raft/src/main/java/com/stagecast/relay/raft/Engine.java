@@ -79,6 +79,7 @@ final class Engine implements AutoCloseable {
     private final DataDirectory directory;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private volatile long termAtStart = -1;
 
     Engine(
             Setup setup,
@@ -135,6 +136,7 @@ final class Engine implements AutoCloseable {
 
     void start() throws IOException {
         server.start();
+        termAtStart = info().getCurrentTerm();
     }
 
     DivisionInfo info() {
@@ -190,6 +192,9 @@ final class Engine implements AutoCloseable {
         RoleInfoProto role = info().getRoleInfoProto();
         if (!role.hasFollowerInfo() || !gate.isCaughtUp()) {
             return RatisSettings.ELECTION_MIN_MS;
+        }
+        if (leader() == null && info().getCurrentTerm() == termAtStart) {
+            return 0; // as after a power cut: there has been no leader to wait for, and no election has begun
         }
         long silentMs = role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
         return hangUps.hasHungUp(info().getCurrentTerm()) ? 0 : Math.max(0, RatisSettings.ELECTION_MIN_MS - silentMs);

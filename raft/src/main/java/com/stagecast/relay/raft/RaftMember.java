@@ -21,6 +21,7 @@ import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Repair;
 import com.stagecast.relay.raft.store.UnusableDataException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -96,6 +97,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     public ReplicatedLog open(ReplicatedState state) {
         Replica opened = new Replica(env, state, failure);
         replica = opened;
+        // Ratis registers with it just before it listens, and it is slow to make.
+        thread("jmx").start(ManagementFactory::getPlatformMBeanServer);
         keeper = thread("upkeep").start(() -> keep(opened));
         return proposals;
     }

@@ -9,8 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", description = "Run one node of a cluster in the foreground.")
+@Command(name = NodeCommand.NAME, description = "Run one node of a cluster in the foreground.")
 public final class NodeCommand implements Callable<Integer> {
+    public static final String NAME = "node";
+
     @Mixin
     private final DirOption cluster = new DirOption();
 

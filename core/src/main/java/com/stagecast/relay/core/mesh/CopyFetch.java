@@ -81,7 +81,8 @@ final class CopyFetch {
             toAsk.set(lost.first(), lost.end());
             toAsk.and(missing);
         }
-        while (!arrivalsNs.isEmpty() && now - arrivalsNs.getFirst() > source.clock().bestRttNs()) {
+        while (!arrivalsNs.isEmpty()
+                && now - arrivalsNs.getFirst() > source.clock().bestRttNs()) {
             arrivalsNs.removeFirst();
         }
         if (now < askAtNs) {

@@ -314,7 +314,7 @@ public final class Mesh implements Machine {
                 .varint(env.nowNs())
                 .varint(catalog().version())
                 .text(Build.VERSION)
-.bool(catalog().hasCaughtUp()));
+                .bool(catalog().hasCaughtUp()));
     }
 
     private void onPing(Link link, Reader in) {

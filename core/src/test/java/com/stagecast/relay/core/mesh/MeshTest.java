@@ -173,7 +173,10 @@ class MeshTest {
                 labels.add(CatalogCopy.Label.read(in));
             }
         });
-        link.send(new Writer().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_ENTRIES).varint(0));
+        link.send(new Writer()
+                .choice(Topic.CATALOG)
+                .choice(CatalogFeed.Kind.WANT_ENTRIES)
+                .varint(0));
         world.runFor(10 * MS);
         Writer ask = new Writer().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_PAGES);
         labels.getFirst().write(ask).varint(0).varint(1_000_000);

@@ -1,13 +1,12 @@
 package com.stagecast.relay.host.http;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
@@ -15,10 +14,14 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
 
 /** A server's certificate chain and PKCS#8 key, as PEM files that may be replaced while it runs. */
 public final class TlsFiles {
-    private record Loaded(SslContext context, Instant expiry) {}
+    private record Loaded(SSLContext context, Instant expiry) {}
 
     private final Path chain;
     private final Path key;
@@ -39,8 +42,10 @@ public final class TlsFiles {
         return loaded.expiry();
     }
 
-    SslContext context() {
-        return loaded.context();
+    SSLEngine newEngine() {
+        SSLEngine engine = loaded.context().createSSLEngine();
+        engine.setUseClientMode(false);
+        return engine;
     }
 
     private static Loaded read(Path chain, Path key) throws IOException {
@@ -59,11 +64,28 @@ public final class TlsFiles {
                 throw new IOException(key + " is not the key of the first certificate in " + chain);
             }
             return new Loaded(
-                    SslContextBuilder.forServer(privateKey, certificates).build(),
+                    context(privateKey, certificates),
                     certificates[0].getNotAfter().toInstant());
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(chain + " and " + key + " are not a PEM certificate and its PKCS#8 key", e);
         }
+    }
+
+    /**
+     * Netty's builder would first set up all of Bouncy Castle, read the system's authorities and stretch a password,
+     * which is a tenth of a registry's start. This key store never leaves memory.
+     */
+    private static SSLContext context(PrivateKey key, X509Certificate[] chain)
+            throws GeneralSecurityException, IOException {
+        char[] noPassword = {};
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, noPassword);
+        store.setKeyEntry("server", key, noPassword, chain);
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(store, noPassword);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), new TrustManager[0], null);
+        return context;
     }
 
     /** Two files are never replaced at the same instant, and nothing else would notice until each handshake failed. */
