@@ -73,4 +73,5 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [The simulation, and whether it can find anything](simulation.md)
 - [What a simulated listener costs](simulated-listeners.md)
 - [A drill on many hosts with no conductor](drills-on-hosts.md)
+- [An access network for a million simulated listeners](trunks.md)
 - [Climbing from one machine to a full cell](climbing-to-a-cell.md)
