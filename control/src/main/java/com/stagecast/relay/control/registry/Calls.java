@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ final class Calls {
         @Nullable
         Map<String, List<CellRecords.Server>> servers;
 
+        Set<Long> liveRooms = Set.of();
         long judgedAtVersion;
 
         Open(Command.Awaited command, long deadlineNs, Consumer<Answer<Object>> done) {
@@ -100,7 +102,13 @@ final class Calls {
         if (write instanceof Write.AssignCells assign) {
             judge(call, open, () -> assign(assign, open));
         } else if (write.withdraws() && !(write instanceof Write.Drain drain && drain.force())) {
-            judge(call, open, () -> survey(open));
+            judge(
+                    call,
+                    open,
+                    () -> LiveRooms.among(DrainRules.roomsAtRisk(state.catalog(), write), survey, live -> {
+                        open.liveRooms = live;
+                        survey(open);
+                    }));
         } else {
             open(open);
         }
@@ -158,7 +166,7 @@ final class Calls {
             return false;
         }
         try {
-            new DrainRules(state.catalog(), voters, open.servers).check(call.write());
+            new DrainRules(state.catalog(), voters, open.servers, open.liveRooms).check(call.write());
             open.judgedAtVersion = state.catalog().version();
             open.offerAtNs = 0;
             return false;

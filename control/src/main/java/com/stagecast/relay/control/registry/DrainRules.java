@@ -24,10 +24,12 @@ final class DrainRules {
 
     private final Catalog catalog;
     private final Set<String> bridged;
+    private final Set<Long> liveRooms;
     private final Map<String, Server> reports = new HashMap<>();
 
     /** A server that its own cell did not report counts as not working. */
-    DrainRules(Catalog catalog, Voters voters, Map<String, List<Server>> serversByCell) {
+    DrainRules(Catalog catalog, Voters voters, Map<String, List<Server>> serversByCell, Set<Long> liveRooms) {
+        this.liveRooms = liveRooms;
         bridged = catalog.nodes(Role.BRIDGE).stream()
                 .filter(bridge -> voters.isHeard(bridge.name()))
                 .map(Node::cell)
@@ -39,6 +41,16 @@ final class DrainRules {
                 reports.put(server.name(), server);
             }
         }));
+    }
+
+    /** The rooms that are assigned to certain cells, among them the one that a write takes servers from. */
+    static List<Room> roomsAtRisk(Catalog catalog, Write<?> write) {
+        List<Node> targets = targets(catalog, write);
+        return targets.isEmpty()
+                ? List.of()
+                : catalog.rooms().values().stream()
+                        .filter(room -> room.cells().contains(targets.getFirst().cell()))
+                        .toList();
     }
 
     /** The voice servers that a write would newly take out of service. */
@@ -91,7 +103,9 @@ final class DrainRules {
             return;
         }
         for (Room room : catalog.rooms().values()) {
-            if (room.allows(cell) && open.stream().noneMatch(room::allows)) {
+            if (liveRooms.contains(room.id())
+                    && room.allows(cell)
+                    && open.stream().noneMatch(room::allows)) {
                 throw conflict("room \"" + room.name() + "\" has no other cell that works and takes listeners."
                         + " Assign it one first" + FORCE);
             }

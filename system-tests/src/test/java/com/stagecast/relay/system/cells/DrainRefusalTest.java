@@ -51,6 +51,13 @@ class DrainRefusalTest {
     }
 
     @Test
+    void drainsTheOnlyCellOfARoomThatHasNoListeners() {
+        show.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE)));
+
+        assertThat(show.cluster.call(drainOf(ONE))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
     void keepsTheLastOfServersThatAreDrainedInTurn() {
         List<Fan> fans = show.seat(5, ONE);
         List<Node> servers =
