@@ -7,6 +7,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 
 - [What cells and redundant paths teach this design](00-cells-and-redundant-paths.md)
 - [Every role holds the whole catalog](catalog-everywhere.md)
+- [The catalog at scale: readiness, whole copies and a power cut](catalog-at-scale.md)
 - [One lane, two, or three](how-many-lanes.md)
 - [Where to merge the lanes, and how long to hold](lane-merge.md)
 - [A frame's age, without a wall clock](age-without-clocks.md)
