@@ -53,9 +53,9 @@ public record HostList(
             return takes.contains(duty);
         }
 
-        /** Some cores are left to the kernel's share of the traffic, and half to any voice servers. */
+        /** Some cores are left to the kernel. Beside voice servers each thread then has enough slack to share its core. */
         int listenerThreads() {
-            return takes(Duty.LISTENERS) ? Math.max(1, takes(Duty.VOICE) ? cores / 2 : cores * 3 / 4) : 0;
+            return takes(Duty.LISTENERS) ? Math.max(1, cores * 3 / 4) : 0;
         }
     }
 

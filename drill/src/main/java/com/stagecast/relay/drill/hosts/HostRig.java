@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
+import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.real.Director;
@@ -63,6 +64,7 @@ final class HostRig extends RealRig implements Share {
             int ghosts = line == null ? SwarmShard.GHOSTS_ON_PORTS : Integer.MAX_VALUE;
             add(new SwarmShard(swarms.getLast(), this, ghosts, this::steer));
         }
+        keepApart(swarms.subList(0, self.listenerThreads()));
         injector().copyDisks();
         lookAtLocalServers(List.copyOf(nodes()));
         List<String> awaited = directs() ? awaited() : fleet.starting();
@@ -71,6 +73,14 @@ final class HostRig extends RealRig implements Share {
         }
         at(Player.leadNs(plan.scenario()) + plan.scenario().runNs() - 1, this::checkTrunks);
         return swarms;
+    }
+
+    /** Two busy threads that the scheduler puts together both fall behind. A host that is part of a machine cannot tell which cores are its own. */
+    private void keepApart(List<Swarm> swarms) throws IOException {
+        List<Integer> cores = Cpus.allowed().numbers().reversed();
+        if (cores.size() == self.cores()) {
+            IntStream.range(0, swarms.size()).forEach(i -> swarms.get(i).keepTo(cores.get(i)));
+        }
     }
 
     private void checkTrunks() {

@@ -58,6 +58,7 @@ public final class Merger {
             check(number, plan.scenario().faults().get(number - 1));
         }
         logs.values().forEach(this::noteStalls);
+        records.forEach(this::noteLag);
     }
 
     /**
@@ -85,6 +86,13 @@ public final class Merger {
             details.put("client_lag_ms" + Report.ON_STEADY_HOSTS, rest.details().getOrDefault("client_lag_ms", 0.0));
         }
         return all.withDetails(details);
+    }
+
+    private void noteLag(String host, HostRecord record) {
+        if (record.lag().value() >= StallWatch.STALL_NS) {
+            notes.add("%s: its clients fell %.0f ms behind before %.0f s"
+                    .formatted(host, record.lag().value() / 1e6, record.lag().atNs() / 1e9));
+        }
     }
 
     private void noteStalls(HostLog log) {
@@ -117,7 +125,7 @@ public final class Merger {
                 .reduce(0L, Long::sum);
     }
 
-    /** When the operator's faults really happened, and which hosts stalled. */
+    /** When the operator's faults really happened, and which hosts stalled or fell behind. */
     public List<String> notes() {
         return notes;
     }
