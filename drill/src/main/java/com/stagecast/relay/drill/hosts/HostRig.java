@@ -77,7 +77,7 @@ final class HostRig extends RealRig implements Share {
 
     /** Two busy threads that the scheduler puts together both fall behind. A host that is part of a machine cannot tell which cores are its own. */
     private void keepApart(List<Swarm> swarms) throws IOException {
-        List<Integer> cores = Cpus.allowed().numbers().reversed();
+        List<Integer> cores = Cpus.allowed().numbers();
         if (cores.size() == self.cores()) {
             IntStream.range(0, swarms.size()).forEach(i -> swarms.get(i).keepTo(cores.get(i)));
         }
