@@ -114,6 +114,35 @@ paths:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/rooms/{room}/speakers:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: ListSpeakers
+      summary: List a room's connected speakers by name, with or without the floor
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  speakers:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        participant: { type: string }
+                        has_floor: { type: boolean }
+                        connected_at_ms: { type: integer, description: Unix time. }
+                  next: { $ref: "#/components/schemas/Next" }
+                  air: { $ref: "#/components/schemas/Air" }
+                  current: { type: boolean, description: "False while neither of the room's brokers is heard. The list is then the last that was known." }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/rooms/{room}/counts:
     parameters: [{ $ref: "#/components/parameters/Room" }]
     get:
@@ -249,7 +278,7 @@ paths:
   /v1/events:
     get:
       operationId: ListEvents
-      summary: Read room and floor events
+      summary: Read the events of rooms, floors and speakers
       parameters:
         - { name: room, in: query, description: Empty means every room., schema: { type: string, default: "" } }
         - { name: after, in: query, description: The last page's `next`., schema: { type: integer, default: 0 } }
@@ -300,6 +329,34 @@ paths:
       summary: Remove a webhook
       responses:
         "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/overview:
+    get:
+      operationId: GetOverview
+      summary: Find rooms, live ones first, with their listeners and speakers
+      description: >-
+        The room of that very name, then those with listeners, largest first, then those with a connected speaker, then
+        the rest by name. The order changes between calls, so use ListRooms to visit every room.
+      parameters:
+        - { name: search, in: query, description: "A part of the name, in any case.", schema: { type: string, default: "" } }
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, maximum: 10000, default: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 50, default: 20 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  rooms: { type: array, items: { $ref: "#/components/schemas/RoomNow" } }
+                  next: { type: integer, description: The `offset` of the next page. 0 on the last. }
+                  dead_air:
+                    type: array
+                    description: Up to `limit` of the largest rooms with listeners whose holder is lost or silent, whatever the search.
+                    items: { $ref: "#/components/schemas/RoomNow" }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster:
@@ -415,7 +472,7 @@ paths:
 webhooks:
   events:
     post:
-      summary: Room and floor events, signed as Standard Webhooks specifies
+      summary: Events, signed as Standard Webhooks specifies
       security: []
       requestBody:
         content: { application/json: { schema: { $ref: "#/components/schemas/EventPage" } } }
@@ -485,8 +542,23 @@ components:
           properties:
             grant: { type: integer, description: Rises whenever the floor changes hands. }
             speaker: { type: string, description: Empty if the floor is free. }
-            pending: { type: boolean, description: "The barrier has yet to pass, and nobody is admitted." }
+            pending: { type: boolean, description: "The barrier has yet to pass. After a grant, the last holder may still be heard." }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
+
+    Air:
+      description: >-
+        The floor's holder is heard; is connected and has sent no audio for 10 s; is not connected. Or the floor is free
+        or pending; or neither of the room's brokers is heard.
+      type: string
+      enum: [on_air, silent, lost, none, unknown]
+
+    RoomNow:
+      type: object
+      properties:
+        room: { $ref: "#/components/schemas/Room" }
+        air: { $ref: "#/components/schemas/Air" }
+        listeners: { type: integer }
+        speakers: { type: array, items: { type: string }, description: The first ten of those who are connected. }
 
     EventPage:
       type: object
@@ -499,7 +571,8 @@ components:
               id: { type: integer, description: "Rises from each event to the next, with gaps." }
               type:
                 type: string
-                enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed]
+                enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed,
+                  speaker_connected, speaker_lost]
               at_ms: { type: integer, description: Unix time on one member's clock. Order by `id`. }
               room: { type: string }
               room_id: { type: integer }
@@ -563,7 +636,7 @@ components:
               listeners: { type: integer }
               vitals:
                 type: object
-                description: Those of a voice server that is up, and otherwise zero.
+                description: Those of a voice server that is up in a cell that is up, and otherwise zero.
                 properties:
                   fed: { type: boolean, description: Whether it is getting audio from a bridge. }
                   load_percent: { type: integer }

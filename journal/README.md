@@ -70,6 +70,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 ## Testing it
 
 - [Judging 60 million frames a second without trusting the relay](the-judge.md)
+- [Knowing that the show is on air](on-air.md)
 - [Whose silence is it: the relay's or the link's](own-link.md)
 - [The simulation, and whether it can find anything](simulation.md)
 - [What a simulated listener costs](simulated-listeners.md)

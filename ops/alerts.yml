@@ -16,6 +16,16 @@ groups:
         expr: resets(stagecast_uptime_ms[10m]) >= 3
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} keeps restarting"}
+      - alert: DeadAir
+        expr: sum(stagecast_dead_air_listeners{kind="speaker_lost"}) > 0
+        for: 5s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} listeners hear nothing, since their floor holder is not connected; the console names the room"}
+      - alert: SpeakerSilent
+        expr: sum(stagecast_dead_air_listeners{kind="speaker_silent"}) > 0
+        for: 20s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} listeners have heard nothing for 30 s from a floor holder who is connected"}
       - alert: CanaryDeaf
         expr: max by (cell) (stagecast_canary{kind="deaf"}) == 1
         for: 5s

@@ -191,8 +191,8 @@ class Run {
     await this.granted;
     await slotHolders(stage);
     await until("every node to be up", async () => {
-      const { nodes } = await this.api.get<{ nodes: { health: string }[] }>("/v1/cluster");
-      return nodes.every(({ health }) => health === "up");
+      const { nodes, cells } = await this.api.get<Record<"nodes" | "cells", { health: string }[]>>("/v1/cluster");
+      return [...nodes, ...cells].every(({ health }) => health === "up");
     });
     const own = stayers(this.show.record).flatMap(({ name }) => this.show.listeners.get(name) ?? []);
     await until("every listener to have a standby", () => own.every(({ server, standby }) => server && standby));

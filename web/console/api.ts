@@ -19,7 +19,7 @@ export interface Node extends Drainable {
   cell: string;
   lane: string;
   address: string;
-  vitals: { fed: boolean; load_percent: number; frame_age_ms: number; dropped: number };
+  vitals: { fed: boolean; load_percent: number; frame_age_ms: number; dropped: number; on_air: number };
 }
 
 export interface Slot {
@@ -42,7 +42,21 @@ export interface Cluster {
 export interface Room {
   name: string;
   cells: string[];
-  floor: { speaker: string; pending: boolean };
+  floor: { grant: number; speaker: string; pending: boolean };
+}
+
+export interface RoomNow {
+  room: Room;
+  air: "on_air" | "silent" | "lost" | "none" | "unknown";
+  listeners: number;
+  speakers: string[];
+}
+
+export interface Overview {
+  rooms: RoomNow[];
+  next: number;
+  dead_air: RoomNow[];
+  silent_cells: string[];
 }
 
 export interface Finding {
@@ -61,7 +75,10 @@ export class ApiError extends Error {
 }
 
 const TOKEN_KEY = "stagecast-admin-token";
-const TIMEOUT_MS = 6000;
+
+/** A little over what a member allows itself. */
+const READ_TIMEOUT_MS = 3500;
+const WRITE_TIMEOUT_MS = 6000;
 
 export const session = {
   isOpen: () => sessionStorage.getItem(TOKEN_KEY) !== null,
@@ -79,7 +96,10 @@ export async function call<T>(method: string, target: string, body?: object): Pr
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     body: body ? JSON.stringify(body) : null,
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS),
+  }).catch(() => {
+    const outcome = method === "GET" ? "" : ", so the change may or may not have been made";
+    throw new Error(`${location.host} does not answer${outcome}`);
   });
   const answer = await response.json();
   if (!response.ok) throw new ApiError(response.status, answer.message);

@@ -13,8 +13,8 @@ export function fill<Row>(table: HTMLTableElement, columns: Column<Row>[], rows:
   while (body.rows.length > rows.length) body.deleteRow(-1);
   rows.forEach((row, index) => {
     const line = body.rows[index] ?? body.insertRow();
-    columns.forEach(([, show], column) => {
-      const value = show(row);
+    columns.forEach(([, cell], column) => {
+      const value = cell(row);
       const fresh = element("td", typeof value === "number" ? value.toLocaleString("en") : value);
       const old = line.cells[column] ?? line.insertCell();
       if (!old.isEqualNode(fresh)) old.replaceWith(fresh);
@@ -22,8 +22,24 @@ export function fill<Row>(table: HTMLTableElement, columns: Column<Row>[], rows:
   });
 }
 
+/** As {@link fill}, for any element's children. */
+export function show(parent: HTMLElement, children: HTMLElement[]): void {
+  const same =
+    parent.children.length === children.length &&
+    children.every((each, i) => each.isEqualNode(parent.children.item(i)));
+  if (!same) parent.replaceChildren(...children);
+}
+
+export function toned(tone: "good" | "warn" | "bad" | "faint", text: string, tag = "span"): HTMLElement {
+  return Object.assign(element(tag, text), { className: tone });
+}
+
 export function verdict(good: boolean, text: string): HTMLElement {
-  return Object.assign(element("span", text), { className: good ? "good" : "bad" });
+  return toned(good ? "good" : "bad", text);
+}
+
+export function count(number: number, noun: string): string {
+  return `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 }
 
 /** The label must tell it from other rows' buttons, since {@link fill} keeps a button that looks the same. */

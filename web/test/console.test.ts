@@ -6,29 +6,61 @@ import { Studio } from "./support/studio.js";
 
 let studio: Studio;
 let cluster: Cluster;
+let admin: string;
+
+/** A small laptop's. */
+const SCREEN = { width: 1366, height: 700 };
 
 before(async () => {
-  studio = await Studio.open();
+  studio = await Studio.open(4); // The fourth of a cell has no other role.
   cluster = studio.cluster;
+  admin = await cluster.run("token", "--role", "admin");
 });
 
 after(() => studio.close());
 
 /** The browser does not know the cluster's own certificate authority. */
-async function logIn(t: TestContext, token: string): Promise<Page> {
-  const page = await studio.browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1400, height: 1000 } });
+async function logIn(t: TestContext, token?: string): Promise<Page> {
+  const page = await studio.browser.newPage({ ignoreHTTPSErrors: true, viewport: SCREEN });
   t.after(() => page.close());
   await page.goto(`https://127.0.0.1:${(await cluster.port("core-2")) + 2}/`);
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Log in" }).click();
+  await page.getByLabel("Token").fill(token ?? admin);
+  await press(page, "Log in");
   return page;
+}
+
+function press(page: Page, name: string): Promise<void> {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+/** Waits for a text, which must need no scrolling. */
+async function onScreen(page: Page, selector: string, text: string | RegExp): Promise<void> {
+  const found = page.locator(selector).getByText(text);
+  await found.waitFor();
+  const box = await found.boundingBox();
+  assert.ok(box && box.y >= 0 && box.y + box.height <= SCREEN.height, `${text} is out of view`);
+}
+
+async function listen(t: TestContext, room: string, participant: string, node: string): Promise<Page> {
+  const player = await studio.page(t);
+  const access = { url: await cluster.url(node), token: await cluster.token(room, participant) };
+  await player.evaluate(({ url, token }) => probe.countFrames(url, token), access);
+  return player;
+}
+
+function roomNames(page: Page): Promise<string[]> {
+  return page.locator("#rooms td:first-child").allInnerTexts();
 }
 
 async function diagnosis(page: Page, room: string, participant: string, expected: RegExp): Promise<string> {
   await page.getByLabel("Room", { exact: true }).fill(room);
   await page.getByLabel("Participant").fill(participant);
+  await press(page, "Check");
+  return findings(page, expected);
+}
+
+function findings(page: Page, expected: RegExp): Promise<string> {
   return eventually(`a diagnosis like ${expected}`, async () => {
-    await page.getByRole("button", { name: "Check" }).click();
     await page.locator("#findings tbody tr").first().waitFor();
     const text = await page.locator("#findings").innerText();
     return expected.test(text) ? text : undefined;
@@ -45,18 +77,18 @@ test("the console shows nothing to anybody but an admin", async (t) => {
 test("the console says why a listener cannot hear, shows names as text, and drains a cell", async (t) => {
   const room = "<img src=x> 決勝 50%/1";
   await cluster.run("room", "create", room);
-  const page = await logIn(t, await cluster.run("token", "--role", "admin"));
+  const page = await logIn(t);
   await page.locator("#rooms").getByText(room).waitFor();
-  await diagnosis(page, room, "fan", /Nobody has the floor[\s\S]*Has not joined/);
+  await diagnosis(page, room, "fan", /Nobody has the floor[\s\S]*never joined, or left/);
 
   await cluster.run("floor", "grant", room, "ana");
-  await diagnosis(page, room, "fan", /has no audio/);
+  await findings(page, /has no audio/);
 
   await studio.cast(t, room, "ana", "cell-1-1");
-  const player = await studio.page(t);
-  const access = { url: await cluster.url("cell-2-1"), token: await cluster.token(room, "fan") };
-  await player.evaluate(({ url, token }) => probe.countFrames(url, token), access);
-  assert.match(await diagnosis(page, room, "fan", /^[^✗]*$/), /Seated on cell-2-/);
+  await listen(t, room, "fan", "cell-2-1");
+  assert.match(await findings(page, /^[^✗]*$/), /Seated on cell-2-/);
+  await page.getByLabel("Participant").fill("somebody else");
+  assert.ok(await page.locator("#findings").isHidden());
   const cell = page.locator("#cells tr", { hasText: "cell-2" });
   await cell.getByText(/^1 of/).waitFor();
   await cell.getByText("hearing").waitFor();
@@ -64,9 +96,10 @@ test("the console says why a listener cannot hear, shows names as text, and drai
   await page.getByRole("button", { name: "Drain cell-2", exact: true }).click();
   await page.getByLabel("Within").fill("1");
   await page.getByRole("button", { name: "Start the drain" }).click();
-  await cell.getByText("draining by").waitFor();
+  await cell.getByText("drained", { exact: true }).waitFor();
   await cell.getByText(/^0 of/).waitFor();
   await page.getByRole("button", { name: "Undrain cell-2", exact: true }).click();
+  await press(page, "Confirm");
   await page.getByRole("button", { name: "Drain cell-2", exact: true }).waitFor();
 
   await page.getByRole("button", { name: "Log out" }).click();
@@ -75,11 +108,135 @@ test("the console says why a listener cannot hear, shows names as text, and drai
 });
 
 test("the console shows a dead broker's slot going to the spare", async (t) => {
-  const page = await logIn(t, await cluster.run("token", "--role", "admin"));
+  const page = await logIn(t);
   await page.locator("#slots").getByText("core-1", { exact: true }).waitFor();
 
   await studio.kill(t, "core-1");
 
   await page.locator("#slots").getByText("core-3", { exact: true }).waitFor();
   await page.locator("#nodes tr", { hasText: "core-1" }).getByText("down").waitFor();
+});
+
+test("the console creates a room, passes and frees its floor, and ends it", async (t) => {
+  const page = await logIn(t);
+  const row = page.locator("#rooms tr", { hasText: "semi/1" });
+  const floor = async () => JSON.parse(await cluster.run("room", "show", "semi/1", "--json")).floor.speaker;
+  const create = async () => {
+    await press(page, "New room");
+    await page.getByLabel("Name").fill("semi/1");
+    await press(page, "Create");
+  };
+  await create();
+  await row.waitFor();
+  await create();
+  await onScreen(page, "#create", "exists already");
+  await press(page, "Cancel");
+
+  await studio.cast(t, "semi/1", "ben", "cell-1-1");
+  await row.getByText("ben").waitFor();
+  await press(page, "Pass the floor of semi/1");
+  await onScreen(page, "#floor", "Connected: ben");
+  await page.getByLabel("Speaker").fill("ben");
+  await press(page, "Pass the floor");
+  await row.getByText("on air").waitFor();
+  assert.equal(await floor(), "ben");
+
+  await press(page, "Free the floor of semi/1");
+  await cluster.run("floor", "grant", "semi/1", "ana");
+  await press(page, "Confirm");
+  await onScreen(page, "#confirm", "the room's grant is");
+  assert.equal(await floor(), "ana", "a colleague's change is not undone unseen");
+  await press(page, "Cancel");
+  await row.getByText("ana").waitFor();
+  await press(page, "Free the floor of semi/1");
+  await press(page, "Confirm");
+  await row.getByText("free", { exact: true }).waitFor();
+
+  await press(page, "End semi/1");
+  await press(page, "Confirm");
+  await row.waitFor({ state: "detached" });
+  await assert.rejects(floor, /there is no room/);
+});
+
+test("the console puts live rooms first among 300, finds any, and leads with dead air and a dead node", async (t) => {
+  const page = await logIn(t);
+  await page.evaluate(async (token) => {
+    for (let i = 100; i < 400; i++) {
+      const body = JSON.stringify({ room: `lobby ${i}` });
+      await fetch("/v1/rooms", { method: "POST", headers: { Authorization: `Bearer ${token}` }, body });
+    }
+  }, admin);
+  const room = await studio.room();
+  const encoder = await studio.cast(t, room, "ana", "cell-1-1");
+  await listen(t, room, "fan", "cell-1-1");
+  await eventually("the live room to come first", async () => (await roomNames(page))[0] === room);
+  await onScreen(page, "#troubles", "Nothing is wrong");
+
+  await page.getByLabel("Search rooms").fill("LOBBY 3");
+  await eventually("a search", async () => (await roomNames(page))[0] === "lobby 300");
+  await press(page, "Next");
+  await eventually("its second page", async () => (await roomNames(page))[0] === "lobby 310");
+  await page.getByLabel("Search rooms").fill("lobby 399");
+  await eventually("one room", async () => String(await roomNames(page)) === "lobby 399");
+
+  encoder.kill("SIGKILL");
+  await studio.kill(t, "cell-2-3");
+  await onScreen(page, "#troubles", `Dead air in ${room}, for 1 listener: ana is not connected`);
+  await onScreen(page, "#troubles", "Down: cell-2-3");
+  assert.match(await cluster.run("events", "--room", room), /speaker_connected.*speaker_lost/s);
+});
+
+test("the console shows the neighbours of a dead directory as up, and says what it cannot count", async (t) => {
+  const page = await logIn(t);
+
+  const room = await studio.room();
+  await listen(t, room, "fan", "cell-1-1");
+
+  await studio.kill(t, "cell-2-2");
+  await cluster.signal("cell-2-3", "SIGKILL");
+
+  await onScreen(page, "#troubles", "No answer from the directory of cell-2");
+  await onScreen(page, "#troubles", "Down: cell-2-2, cell-2-3.");
+  await onScreen(page, "#summary", "not counting cell-2");
+  for (const name of ["cell-2-1", "cell-2-4"]) {
+    assert.match(await page.locator("#nodes tr", { hasText: name }).innerText(), /\tup\t.*\t\? of/);
+  }
+  await page.locator("#rooms tr", { hasText: room }).getByText("at least 1").waitFor();
+});
+
+test("the console says that a drain stops a node, and when it has", async (t) => {
+  const page = await logIn(t);
+  t.after(() => cluster.run("up"));
+  await onScreen(page, "#troubles", "Nothing is wrong");
+
+  await press(page, "Drain cell-1-4");
+  await onScreen(page, "#drain", "the node stops");
+  await page.getByLabel("Within").fill("1");
+  await press(page, "Start the drain");
+
+  await page.locator("#nodes tr", { hasText: "cell-1-4" }).getByText("drained and stopped").waitFor();
+  assert.doesNotMatch(await page.locator("#troubles").innerText(), /Down/);
+  await press(page, "Undrain cell-1-4");
+  await onScreen(page, "#confirm", "does not start it");
+  await press(page, "Confirm");
+  await page.locator("#troubles").getByText("Down: cell-1-4").waitFor();
+});
+
+test("the console marks its data as stale when its own node dies, and leads to another member", async (t) => {
+  const page = await logIn(t);
+  await onScreen(page, "#troubles", "Nothing is wrong");
+  const well = page.locator("#nodes .good").first();
+  const colour = () => well.evaluate((element) => getComputedStyle(element).color);
+  const green = await colour();
+  await page.locator("#nodes tr").last().scrollIntoViewIfNeeded();
+
+  await studio.kill(t, "core-2");
+
+  await onScreen(page, "#stale", /Out of date: .* What you see is from/);
+  assert.notEqual(await colour(), green);
+  assert.ok(await page.getByText("Nothing is wrong").isHidden());
+  await page.getByRole("link", { name: "core-3" }).click();
+  await page.getByLabel("Token").fill(admin);
+  await press(page, "Log in");
+  await onScreen(page, "#troubles", "Down: core-2");
 });

@@ -10,15 +10,15 @@ const LEEWAY_S = 60;
 
 export const WEB = fileURLToPath(new URL("../../..", import.meta.url));
 
-/** Two cells of three voice servers, as real processes, driven through `./stagecast` alone. */
+/** Two cells, as real processes, driven through `./stagecast` alone. */
 export class Cluster {
   pageUrl = "";
 
   private constructor(readonly dir: string) {}
 
-  static async start(): Promise<Cluster> {
+  static async start(voiceServers: number): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-browser-")));
-    const printed = await cluster.run("up", "--voice-servers=3", ...cluster.#portOption());
+    const printed = await cluster.run("up", `--voice-servers=${voiceServers}`, ...cluster.#portOption());
     cluster.pageUrl = /room page +(\S+)/.exec(printed)?.[1] ?? "";
     return cluster;
   }

@@ -29,6 +29,8 @@ public final class Endpoints {
                     .withDefaults(ANY_GRANT),
             Endpoint.of("DELETE /v1/rooms/{room}/floor", Write.RevokeFloor.class, RoomInfo.class)
                     .withDefaults(ANY_GRANT),
+            Endpoint.of("GET /v1/rooms/{room}/speakers", Read.ListSpeakers.class, Read.SpeakerPage.class)
+                    .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),
             Endpoint.of("GET /v1/rooms/{room}/listeners", Read.ListListeners.class, Read.ListenerPage.class)
                     .withDefaults(PAGE),
@@ -49,6 +51,8 @@ public final class Endpoints {
             Endpoint.of("GET /v1/webhooks", Read.ListWebhooks.class, Read.Webhooks.class),
             Endpoint.of("PUT /v1/webhooks/{name}", Write.PutWebhook.class, Write.Change.class),
             Endpoint.of("DELETE /v1/webhooks/{name}", Write.RemoveWebhook.class, Write.Change.class),
+            Endpoint.of("GET /v1/overview", Read.GetOverview.class, Read.Overview.class)
+                    .withDefaults(Map.of("search", "", "offset", 0, "limit", 20)),
             Endpoint.of("GET /v1/cluster", Read.GetCluster.class, ClusterInfo.class),
             Endpoint.of("PUT /v1/cells/{name}", Write.PutCell.class, Write.Change.class)
                     .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),

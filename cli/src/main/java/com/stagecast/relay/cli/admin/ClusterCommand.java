@@ -59,6 +59,10 @@ public final class ClusterCommand {
         ClusterInfo cluster = api.call(new Read.GetCluster());
         api.print(cluster);
         for (ClusterInfo.CellInfo cell : cluster.cells()) {
+            if (cell.health() != ClusterInfo.Health.UP) {
+                api.note("warning: the directory of " + cell.name()
+                        + " does not answer, so its listeners and its servers' figures are not known, and read as 0.");
+            }
             long machines = cluster.nodes().stream()
                     .filter(node ->
                             node.cell().equals(cell.name()) && node.roles().contains(Role.VOICE))
@@ -171,6 +175,10 @@ public final class ClusterCommand {
                                 && List.of(slot.broker(), slot.deposed()).contains(drained.node))
                         .count(),
                 nodes.stream().mapToLong(node -> node.vitals().onAir()).sum(),
-                nodes.stream().noneMatch(node -> node.health() == ClusterInfo.Health.UNKNOWN));
+                cluster.cells().stream()
+                        .filter(cell -> cell.health() != ClusterInfo.Health.UP)
+                        .noneMatch(cell -> nodes.stream()
+                                .anyMatch(node -> node.cell().equals(cell.name())
+                                        && node.roles().contains(Role.VOICE))));
     }
 }

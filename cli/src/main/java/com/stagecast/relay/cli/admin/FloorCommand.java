@@ -1,7 +1,11 @@
 package com.stagecast.relay.cli.admin;
 
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +26,26 @@ public final class FloorCommand {
             @Parameters(paramLabel = "SPEAKER") String speaker)
             throws IOException {
         api.run(new Write.GrantFloor(room, speaker, condition.expectedGrant));
+    }
+
+    @Command(description = "List a room's connected speakers, with or without the floor.")
+    void speakers(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        List<Read.Speaker> speakers = new ArrayList<>();
+        Read.SpeakerPage page = null;
+        do {
+            page = api.call(new Read.ListSpeakers(room, page == null ? "" : page.next(), RequestChecks.MAX_PAGE));
+            speakers.addAll(page.speakers());
+        } while (!page.next().isEmpty());
+        api.print(speakers);
+        api.note(
+                page.current()
+                        ? switch (page.air()) {
+                            case ON_AIR -> "The floor's holder is on air.";
+                            case SILENT -> "The floor's holder is connected, and has sent no audio for 10 s.";
+                            case LOST, UNKNOWN -> "The floor's holder is not connected.";
+                            case NONE -> "The floor is free, or is changing hands.";
+                        }
+                        : "The room's brokers do not answer, so this is the last that was known.");
     }
 
     @Command(description = "Take the floor away. Returns once the speaker can no longer be heard.")

@@ -25,6 +25,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,6 +131,11 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public long count(long room) {
         return directory.listedCount(room);
+    }
+
+    @Override
+    public Collection<Long> rooms() {
+        return directory.rooms();
     }
 
     @Override

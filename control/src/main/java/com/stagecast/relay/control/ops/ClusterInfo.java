@@ -20,7 +20,7 @@ public record ClusterInfo(
         List<SlotInfo> slots,
         List<NodeInfo> nodes) {
 
-    /** Whether a node was heard from lately. It is unknown for one in a cell that does not answer. */
+    /** Whether a node was heard from lately. It is unknown for one in a cell whose directory and bridges are all silent. */
     public enum Health {
         UP,
         DOWN,
@@ -41,7 +41,7 @@ public record ClusterInfo(
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}
 
-    /** {@code listeners} and {@code vitals} are those of a voice server that is up, and otherwise zero. {@code build} is empty unless it is heard. */
+    /** {@code listeners} and {@code vitals} are those of a voice server that is up in a cell that is up, and otherwise zero. {@code build} is empty unless it is heard. */
     public record NodeInfo(
             String name,
             Health health,

@@ -15,6 +15,8 @@ public record Event(long id, Type type, long atMs, String room, long roomId, Str
         CELLS_ASSIGNED,
         FLOOR_GRANTED,
         FLOOR_REVOKED,
-        PARTICIPANT_REMOVED
+        PARTICIPANT_REMOVED,
+        SPEAKER_CONNECTED,
+        SPEAKER_LOST
     }
 }

@@ -9,6 +9,15 @@ public sealed interface Read<A> extends Request<A> {
     /** The rooms by name, starting after one; after the empty name for the first page. */
     record ListRooms(String after, int limit) implements Read<RoomPage> {}
 
+    /**
+     * The rooms whose names contain a text, in any case: the one of that very name, then those with listeners, largest
+     * first, then those with a connected speaker, then the rest by name.
+     */
+    record GetOverview(String search, int offset, int limit) implements Read<Overview> {}
+
+    /** A room's connected speakers by name, with or without the floor, starting after one. */
+    record ListSpeakers(String room, String after, int limit) implements Read<SpeakerPage> {}
+
     record GetCounts(String room) implements Read<Counts> {}
 
     record GetAssignment(String room, String participant) implements Read<Assignment> {}
@@ -19,7 +28,7 @@ public sealed interface Read<A> extends Request<A> {
     /** A room's listeners by name, starting after one. */
     record ListListeners(String room, String after, int limit) implements Read<ListenerPage> {}
 
-    /** The room and floor events after an event's id, of one room or, with the empty name, of all. */
+    /** The events after an event's id, of one room or, with the empty name, of all. */
     record ListEvents(String room, long after, int limit) implements Read<EventPage> {}
 
     /** Who came and went since a cursor that an earlier page gave. The empty cursor means now. */
@@ -31,6 +40,35 @@ public sealed interface Read<A> extends Request<A> {
 
     /** {@code next} is where the next page starts after, or empty on the last page. */
     record RoomPage(List<RoomInfo> rooms, String next) {}
+
+    /** Whether a room's floor holder is heard at the brokers. */
+    enum Air {
+        ON_AIR,
+        /** They are connected, and have sent no audio for 10 s. */
+        SILENT,
+        /** They are not connected. */
+        LOST,
+        /** The floor is free, or is changing hands. */
+        NONE,
+        /** This member hears neither of the room's brokers. */
+        UNKNOWN
+    }
+
+    /**
+     * One page of rooms as they are now.
+     *
+     * @param next the offset of the next page, or 0 on the last
+     * @param deadAir the largest rooms with listeners whose holder is lost or silent, whatever was searched for
+     */
+    record Overview(List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<String> silentCells) {}
+
+    /** {@code speakers} are the first ten of those who are connected. */
+    record RoomNow(RoomInfo room, Air air, long listeners, List<String> speakers) {}
+
+    /** Unless it is {@code current}, this member hears neither of the room's brokers, and it is the last that was known. */
+    record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean current) {}
+
+    record Speaker(String participant, boolean hasFloor, long connectedAtMs) {}
 
     /** {@code silentCells} did not answer, so their listeners are left out, here and in the other answers. */
     record Counts(long listeners, List<CellCount> cells, List<String> silentCells) {}

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.URI;
+import java.text.Normalizer;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -18,6 +19,10 @@ public final class RequestChecks {
     /** With the longest names of a room and its speaker, this still fits a catalog entry. */
     private static final int MAX_CELL_LIST_BYTES = 750;
 
+    /** The ids of this many rooms, and of as many with dead air, fit one question to a cell. */
+    private static final int MAX_OVERVIEW_PAGE = 50;
+
+    private static final int MAX_OFFSET = 10_000;
     private static final int MAX_URL_LENGTH = 512;
     private static final long MAX_DRAIN_MS = Duration.ofDays(1).toMillis();
     private static final Pattern REQUEST_ID = Pattern.compile("[ -~]{0,128}");
@@ -42,6 +47,17 @@ public final class RequestChecks {
         return switch (read) {
             case Read.GetRoom r -> new Read.GetRoom(Names.room(r.room()));
             case Read.ListRooms r -> new Read.ListRooms(roomOrNone(r.after()), limit(r.limit(), MAX_PAGE));
+            case Read.GetOverview r -> {
+                require(r.offset() >= 0 && r.offset() <= MAX_OFFSET, "an offset is from 0 to " + MAX_OFFSET);
+                require(r.search().length() <= Names.MAX_BYTES, "a search is no longer than a name");
+                String search = Normalizer.normalize(r.search(), Normalizer.Form.NFC);
+                yield new Read.GetOverview(search, r.offset(), limit(r.limit(), MAX_OVERVIEW_PAGE));
+            }
+            case Read.ListSpeakers r ->
+                new Read.ListSpeakers(
+                        Names.room(r.room()),
+                        r.after().isEmpty() ? "" : Names.participant(r.after()),
+                        limit(r.limit(), MAX_PAGE));
             case Read.GetCounts r -> new Read.GetCounts(Names.room(r.room()));
             case Read.GetAssignment r ->
                 new Read.GetAssignment(Names.room(r.room()), Names.participant(r.participant()));

@@ -27,8 +27,10 @@ final class ClusterView {
     private final Catalog catalog;
     private final BrokerWatch brokers;
     private final Voters voters;
+    private final Rolls rolls;
 
-    ClusterView(String self, Mesh mesh, RegistryState state, BrokerWatch brokers, Voters voters) {
+    ClusterView(String self, Mesh mesh, RegistryState state, BrokerWatch brokers, Voters voters, Rolls rolls) {
+        this.rolls = rolls;
         this.self = self;
         this.mesh = mesh;
         this.state = state;
@@ -88,8 +90,8 @@ final class ClusterView {
                 .filter(each -> each.name().equals(node.name()))
                 .findFirst();
         Health health = switch (node.roles().getFirst()) {
-            case VOICE -> replies.byCell().containsKey(node.cell()) ? health(server.isPresent()) : Health.UNKNOWN;
-            case BRIDGE -> health(voters.isHeard(node.name()));
+            case VOICE -> replies.byCell().containsKey(node.cell()) ? health(server.isPresent()) : byBridges(node);
+            case BRIDGE -> health(voters.isHeard(node.name()) || rolls.hears(node.name()));
             case BROKER -> health(brokers.isAnswering(node.name()));
             case REGISTRY, DIRECTORY -> {
                 Link link = mesh.link(node.name(), node.roles().getFirst());
@@ -111,6 +113,13 @@ final class ClusterView {
                 server.map(Server::listeners).orElse(0L),
                 server.map(Server::vitals).orElse(Vitals.UNKNOWN),
                 node.drainByMs());
+    }
+
+    /** For a cell whose directory does not answer. */
+    private Health byBridges(Node server) {
+        boolean anyBridge =
+                catalog.nodes(Role.BRIDGE, server.cell()).stream().anyMatch(bridge -> rolls.hears(bridge.name()));
+        return anyBridge ? health(rolls.hears(server.name())) : Health.UNKNOWN;
     }
 
     private String buildOf(Node node, Map<String, Map<String, String>> buildsByCell) {

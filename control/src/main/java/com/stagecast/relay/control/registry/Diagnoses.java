@@ -171,7 +171,8 @@ final class Diagnoses {
         } else if (!found.silentCells().isEmpty()) {
             detail = "Not in any cell that answers. These do not: " + String.join(", ", found.silentCells()) + ".";
         } else {
-            detail = "Has not joined. The client's state says if its token was refused or every seat is taken.";
+            detail = "Not in the room in the last minute: they never joined, or left before that."
+                    + " If they are trying, the client's state says if its token was refused or every seat is taken.";
         }
         return new Finding("seat", false, detail);
     }

@@ -25,9 +25,11 @@ final class Reads {
     private final ListenerReads listeners;
     private final Diagnoses diagnoses;
     private final ClusterView cluster;
+    private final Overviews overviews;
     private final Keyring keys;
 
-    Reads(RegistryState state, CellSurvey survey, Diagnoses diagnoses, ClusterView cluster, Keyring keys) {
+    Reads(RegistryState state, CellSurvey survey, Diagnoses diagnoses, ClusterView cluster, Rolls rolls, Keyring keys) {
+        this.overviews = new Overviews(state, survey, rolls);
         this.diagnoses = diagnoses;
         this.state = state;
         this.survey = survey;
@@ -41,6 +43,8 @@ final class Reads {
         switch (read) {
             case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
             case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
+            case Read.GetOverview r -> overviews.overview(r, done::accept);
+            case Read.ListSpeakers r -> done.accept(overviews.speakers(room(r.room()), r.after(), r.limit()));
             case Read.ListEvents r -> done.accept(events(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
@@ -105,8 +109,9 @@ final class Reads {
 
     /** An id that this registry never gave out would otherwise hide every event until the ids had caught up with it. */
     private Read.EventPage events(Read.ListEvents asked) {
-        return asked.after() > state.catalog().version()
-                ? new Read.EventPage(List.of(), state.catalog().version(), true)
+        long lastId = state.events().lastId(state.catalog().version());
+        return asked.after() > lastId
+                ? new Read.EventPage(List.of(), lastId, true)
                 : state.events().after(asked.room(), asked.after(), asked.limit());
     }
 

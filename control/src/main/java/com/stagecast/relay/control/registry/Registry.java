@@ -50,6 +50,7 @@ public final class Registry implements Machine, Operations {
     private final LostRemovals lostRemovals;
     private final Warden warden;
     private final CellSurvey survey;
+    private final Rolls rolls;
     private final Diagnoses diagnoses;
     private final Reads reads;
     private final Stewardship stewardship;
@@ -75,11 +76,13 @@ public final class Registry implements Machine, Operations {
         calls = new Calls(env, state, voters, survey, this::offer);
         enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh, survey);
+        rolls = new Rolls(env, mesh.catalog(), state.speakers());
         reads = new Reads(
                 state,
                 survey,
                 diagnoses,
-                new ClusterView(context.self().name(), mesh, state, brokers, voters),
+                new ClusterView(context.self().name(), mesh, state, brokers, voters, rolls),
+                rolls,
                 context.keys());
         // Without the cells no barrier passes. A caller can turn to another member, and a broker can be waited out.
         stewardship = new Stewardship(
@@ -90,6 +93,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.feed().onKeptRemoval(lostRemovals::onReport);
+        mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.PROPOSAL, this::onProposal);
     }
 
@@ -134,6 +138,7 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, enrolment.onTick(now, leading));
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
+        next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
             next = Math.min(next, leases.onTick(now));
             next = Math.min(next, Math.min(barrier.onTick(now), tend(now)));

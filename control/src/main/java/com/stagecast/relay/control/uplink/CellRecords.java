@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.uplink;
 
 import com.stagecast.relay.core.directory.Vitals;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ public interface CellRecords {
     /** A live voice server. */
     record Server(String name, long listeners, Vitals vitals) {}
 
+    record Crowd(long room, long listeners) {}
+
     /** Whether this member speaks for the cell. The other methods are called only while it does. */
     boolean isLeader();
 
@@ -21,6 +24,9 @@ public interface CellRecords {
 
     /** How many of a room's listeners are listed. */
     long count(long room);
+
+    /** The rooms that may have listeners. */
+    Collection<Long> rooms();
 
     List<Server> servers();
 

@@ -35,6 +35,19 @@ public sealed interface Question<R> {
         }
     }
 
+    /** Counts the listeners of these rooms, or with none, of the cell's largest. Empty rooms are left out. */
+    record Crowds(List<Long> rooms) implements Question<List<CellRecords.Crowd>> {
+        @Override
+        public void writeReply(Writer out, List<CellRecords.Crowd> reply) {
+            out.list(reply, (w, each) -> w.varint(each.room()).varint(each.listeners()));
+        }
+
+        @Override
+        public List<CellRecords.Crowd> readReply(Reader in) {
+            return in.list(r -> new CellRecords.Crowd(r.varint(), r.count()));
+        }
+    }
+
     /** Its reply has one seat, or none. */
     record Find(long room, String participant) implements ForSeats {}
 
@@ -115,6 +128,7 @@ public sealed interface Question<R> {
             case Listeners(long room, String after, int limit) ->
                 out.u8(3).varint(room).text(after).varint(limit);
             case Servers() -> out.u8(4);
+            case Crowds(List<Long> rooms) -> out.u8(6).list(rooms, Writer::varint);
             case Builds() -> out.u8(20);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
         };
@@ -128,6 +142,7 @@ public sealed interface Question<R> {
             case 3 -> new Listeners(in.varint(), in.text(), Math.min(in.count(), MAX_ITEMS));
             case 4 -> new Servers();
             case 5 -> new Presence(in.varint(), in.varint());
+            case 6 -> new Crowds(in.list(Reader::varint));
             case 20 -> new Builds();
             default -> throw new MalformedException("unknown question");
         };

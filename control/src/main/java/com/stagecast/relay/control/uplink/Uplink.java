@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,7 @@ public final class Uplink {
         }
         switch (question) {
             case Question.Count count -> reply(from, nonce, count, records.count(count.room()));
+            case Question.Crowds crowds -> reply(from, nonce, crowds, crowds(crowds.rooms()));
             case Question.Servers servers -> reply(from, nonce, servers, records.servers());
             case Question.Builds builds -> reply(from, nonce, builds, builds());
             case Question.Presence since -> reply(from, nonce, since, presence.read(since.room(), since.from()));
@@ -95,6 +97,17 @@ public final class Uplink {
                         find.participant(),
                         seat -> reply(from, nonce, find, seat == null ? List.of() : List.of(seat)));
         }
+    }
+
+    private List<CellRecords.Crowd> crowds(List<Long> rooms) {
+        return (rooms.isEmpty() ? records.rooms() : rooms)
+                .stream()
+                        .map(room -> new CellRecords.Crowd(room, records.count(room)))
+                        .filter(crowd -> crowd.listeners() > 0)
+                        .sorted(Comparator.comparingLong(CellRecords.Crowd::listeners)
+                                .reversed())
+                        .limit(Question.MAX_ITEMS)
+                        .toList();
     }
 
     private Map<String, String> builds() {

@@ -287,6 +287,11 @@ class CellSurveyTest {
         }
 
         @Override
+        public List<Long> rooms() {
+            return List.of();
+        }
+
+        @Override
         public List<Server> servers() {
             return servers;
         }

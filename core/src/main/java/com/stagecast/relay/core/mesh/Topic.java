@@ -25,5 +25,7 @@ public enum Topic {
     /** A voice server's wall clock, to the others of its cell. */
     CELL_CLOCK,
     /** Seats that newer joins have replaced, from their voice server to the others of its cell. */
-    REPLACEMENTS
+    REPLACEMENTS,
+    /** Who is there, for operators: bridge to broker, and broker to registry. */
+    CENSUS
 }

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -14,6 +15,7 @@ import com.stagecast.relay.media.stream.Subscriber;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -41,6 +43,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Publisher voiceServers;
     private final Voter voter;
     private final Long2ObjectMap<Newest> newestByRoom = new Long2ObjectOpenHashMap<>();
+    private long censusAtNs;
 
     /** The highest epochs that a room's frames have shown. Anything lower has been fenced. */
     private static final class Newest {
@@ -73,6 +76,10 @@ public final class Bridge implements Machine, FrameSink {
 
     @Override
     public long onTick() {
+        if (env.nowNs() >= censusAtNs) { // the mesh's pings bring a tick often enough
+            censusAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
+            takeCensus();
+        }
         return Math.min(Math.min(voiceServers.onTick(), brokers.onTick()), Math.min(voter.onTick(), mesh.onTick()));
     }
 
@@ -91,6 +98,14 @@ public final class Bridge implements Machine, FrameSink {
         newest.grant = frame.grant();
         newest.brokerEpoch = frame.brokerEpoch();
         voiceServers.publish(room, frame);
+    }
+
+    /** So that operators see the cell's servers while its directory is away. */
+    private void takeCensus() {
+        Census census = new Census(mesh.links(Role.BROKER), 1);
+        census.node(self.name());
+        mesh.links(Role.VOICE).stream().filter(Link::isUp).forEach(link -> census.node(link.node()));
+        census.finish();
     }
 
     private void onDemand(long room, boolean wanted) {

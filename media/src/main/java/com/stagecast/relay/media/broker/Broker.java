@@ -39,6 +39,7 @@ public final class Broker implements Machine {
     private final Witness witness;
     private final Publisher bridges;
     private final Speakers speakers;
+    private final CensusTaker census;
     private final Counter admitted;
     private long rollCallAtNs;
 
@@ -51,10 +52,12 @@ public final class Broker implements Machine {
         witness = new Witness(env, mesh.catalog(), airtime);
         bridges = new Publisher(env, mesh.catalog(), LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
         speakers = new Speakers(context, mesh, airtime, this::admit);
+        census = new CensusTaker(mesh, speakers);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
         mesh.on(Topic.STREAM, bridges::onMessage);
         mesh.on(Topic.FENCE, this::onFence);
+        mesh.on(Topic.CENSUS, census::onMessage);
     }
 
     public Catalog catalog() {
@@ -71,7 +74,7 @@ public final class Broker implements Machine {
         witness.onTick();
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
-            speakers.callRoll(bridges::vouchForSpeaker);
+            census.call(env.nowNs(), bridges::vouchForSpeaker);
         }
         return Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
     }

@@ -27,6 +27,12 @@ final class Microphone {
     final long room;
     final String speaker;
     final List<Connection> connections = new ArrayList<>();
+
+    // The CensusTaker's notes.
+    long highestAtRoll;
+    int silentRolls;
+    int rollsToWait;
+
     private final ReplayWindow admitted = new ReplayWindow();
     private long source;
     private long base;

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -156,14 +157,17 @@ final class Speakers implements Guests {
         return Math.min(Math.min(sweepAtNs, opensAtNs), reminders.onTick(now));
     }
 
-    /** Names each room whose floor holder is connected here. */
-    void callRoll(LongConsumer present) {
-        long now = env.nowNs();
+    int connections() {
+        return bySession.size();
+    }
+
+    /** Gives each microphone, and whether it is its room's turn to be heard. */
+    void forEachMicrophone(BiConsumer<Microphone, Boolean> action) {
         byRoom.forEach((id, microphones) -> {
             Room room = catalog.room(id);
-            Microphone holder = room == null ? null : microphones.get(airtime.speakerOf(room));
-            if (holder != null && holder.isAttended(now)) {
-                present.accept(id);
+            if (room != null) {
+                String holder = airtime.speakerOf(room);
+                microphones.forEach((name, microphone) -> action.accept(microphone, name.equals(holder)));
             }
         });
     }

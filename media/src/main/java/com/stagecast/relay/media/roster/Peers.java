@@ -131,6 +131,11 @@ public final class Peers {
         return listenersByRoom.get(room) + crowdsElsewhere.get(room);
     }
 
+    /** This server's own listeners, by room. Do not change it. */
+    public Long2IntMap listenersHere() {
+        return listenersByRoom;
+    }
+
     /** The rooms for which {@link #listeners} is not 0. */
     public LongStream rooms() {
         return LongStream.concat(

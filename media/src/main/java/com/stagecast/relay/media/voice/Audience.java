@@ -33,6 +33,9 @@ final class Audience {
 
     boolean ended;
 
+    /** How often in a row {@link DeadAir} has found its speaker connected and quiet. */
+    int quietLooks;
+
     interface Watcher {
         void onFrame(Frame frame);
     }

@@ -30,6 +30,7 @@ final class Seats {
 
     private final Env env;
     private final Roster roster;
+    private final DeadAir deadAir;
     private final Rules rules;
     private final Queue<Seat> round = new ArrayDeque<>(); // closed seats drop out when their turn comes
     private final int[] counts = new int[Seat.State.CLOSED.ordinal()];
@@ -44,6 +45,7 @@ final class Seats {
         this.audiences = audiences;
         this.roster = roster;
         this.rules = rules;
+        deadAir = new DeadAir(env.counters(), audiences, roster.peers());
         byState[Seat.State.JOINING.ordinal()] = env.counters().get("joining");
         byState[Seat.State.SEATED.ordinal()] = env.counters().get("listeners");
         byState[Seat.State.STANDING_BY.ordinal()] = env.counters().get("standbys");
@@ -135,6 +137,7 @@ final class Seats {
 
     /** Visits the next few seats. It is called every {@link #STEP_NS}. */
     void step(long nowNs) {
+        deadAir.step(nowNs);
         if (roster.standbys().step()) {
             round.stream().filter(seat -> seat.state() == Seat.State.SEATED).forEach(seat -> seat.tend(nowNs));
         }

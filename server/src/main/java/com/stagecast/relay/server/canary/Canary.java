@@ -31,6 +31,9 @@ public final class Canary implements Machine {
     /** Longer than a failover or a change of rooms takes. */
     private static final long DEAF_AFTER_NS = 3 * Timing.SECOND;
 
+    /** It then tries another room, and is there before it would read as quiet. */
+    private static final long SILENT_AFTER_NS = 900 * Timing.MS;
+
     /** It then starts afresh in the best room, so that it also shows whether the cell still takes joins. */
     private static final long STAY_NS = 30 * Timing.SECOND;
 
@@ -81,9 +84,12 @@ public final class Canary implements Machine {
         if (nowNs >= lookAtNs) {
             lookAtNs = nowNs + DEAF_AFTER_NS; // in case no answer comes
             long room = visit == null ? 0 : visit.room;
+            boolean isSilent = visit != null
+                    && visit.listener.state() == ListenerState.LISTENING
+                    && visit.listener.stats().silentNs() > SILENT_AFTER_NS;
             context.env().post(() -> {
-                Lookout.View view = lookout.look(room);
-                env.post(() -> show(follow(view, env.nowNs())));
+                Lookout.View view = lookout.look(room, isSilent, nowNs);
+                env.post(() -> show(follow(view, isSilent, env.nowNs())));
             });
         }
         return visit == null ? lookAtNs : Math.min(lookAtNs, visit.listener.onTick());
@@ -94,12 +100,17 @@ public final class Canary implements Machine {
         context.env().post(() -> state.show(counters));
     }
 
-    private CanaryState follow(Lookout.View view, long nowNs) {
+    private CanaryState follow(Lookout.View view, boolean isSilent, long nowNs) {
         lookAtNs = nowNs + LOOK_EVERY_NS;
         if (visit != null) {
             measure(visit, nowNs);
             boolean over = nowNs >= visit.untilNs || visit.listener.state() == ListenerState.ENDED;
-            if (over || !view.awake() || !view.mayStay()) {
+            Room best = view.best();
+            boolean mayHearMore = isSilent
+                    && best != null
+                    && best.id() != visit.room
+                    && !best.floor().speaker().isEmpty();
+            if (over || mayHearMore || !view.awake() || !view.mayStay()) {
                 visit.listener.leave();
                 visit = null;
             }

@@ -4,11 +4,14 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.media.roster.Peers;
+import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,10 @@ final class Lookout {
     private final String cell;
     private final Catalog catalog;
     private final Peers peers;
+    private final LocalListeners local;
+
+    /** When the canary last found each room silent. */
+    private final Map<Long, Long> silentAtNs = new HashMap<>();
 
     /**
      * @param awake whether this server runs the cell's canary
@@ -32,10 +39,15 @@ final class Lookout {
         this.cell = cell;
         catalog = voice.mesh().catalog();
         peers = voice.peers();
+        local = voice.local();
     }
 
     /** Does the same work asleep as awake, so that a survivor links no new code while it takes a lost server's seats. */
-    View look(long currentRoom) {
+    View look(long currentRoom, boolean isSilent, long nowNs) {
+        if (isSilent) {
+            silentAtNs.put(currentRoom, nowNs);
+        }
+        silentAtNs.keySet().removeIf(room -> catalog.room(room) == null);
         Room current = catalog.room(currentRoom);
         List<Address> servers = catalog.nodes(Role.VOICE, cell).stream()
                 .map(node -> node.addressOf(Role.VOICE))
@@ -43,17 +55,25 @@ final class Lookout {
         return new View(peers.runsCanary(), current != null && isOpenHere(current), bestRoom(), servers);
     }
 
-    /** The cell's biggest room with a speaker, which costs the cell no stream that it did not have. */
+    /** The cell's biggest room in which somebody speaks, which costs the cell no stream that it did not have. A server
+     * knows that only of the rooms that it carries, so the others with a floor holder are tried in turn. */
     private @Nullable Room bestRoom() {
-        return Stream.concat(
+        List<Room> largestFirst = Stream.concat(
                         peers.rooms()
                                 .limit(ROOMS_COMPARED)
                                 .mapToObj(catalog::room)
                                 .flatMap(Stream::ofNullable),
                         catalog.rooms().values().stream().limit(ROOMS_COMPARED))
                 .filter(this::isOpenHere)
-                .max(Comparator.comparing((Room room) -> !room.floor().speaker().isEmpty())
-                        .thenComparingInt(room -> peers.listeners(room.id())))
+                .sorted(Comparator.comparingInt(room -> -peers.listeners(room.id())))
+                .toList();
+        return largestFirst.stream()
+                .filter(room -> !local.recent(room.id()).isEmpty())
+                .findFirst()
+                .or(() -> largestFirst.stream()
+                        .min(Comparator.comparing(
+                                        (Room room) -> room.floor().speaker().isEmpty())
+                                .thenComparingLong(room -> silentAtNs.getOrDefault(room.id(), 0L))))
                 .orElse(null);
     }
 

@@ -111,6 +111,24 @@ class RunningNodeTest {
     }
 
     @Test
+    void movesItsCanaryFromSilentRoomsToALiveOneThatNobodyListensTo() throws Exception {
+        start("one", "two");
+        for (String room : List.of("a silent", "b silent", "live")) {
+            admin(new Write.CreateRoom(room));
+            admin(new Write.GrantFloor(room, "SPEAKER"));
+        }
+        try (Listener _ = Listener.join(dir.relayUrl(), token("a silent", Claims.Access.LISTENER), _ -> {});
+                Speaker speaker =
+                        Speaker.connect(dir.relayUrl(), token("live", Claims.Access.SPEAKER), new SpeakerEvents() {})) {
+            await(() -> {
+                speaker.send(new byte[] {1, 2, 3}, 20_000);
+                return canary() == CanaryState.HEARING;
+            });
+            await(() -> probe("one", "/metrics").matches("(?s).*dead_air_listeners\\{[^}]*speaker_lost[^}]*} 1.*"));
+        }
+    }
+
+    @Test
     void runsACanaryThatHearsUnseenAndGoesDeafWithoutASeat() throws Exception {
         start("one", "two");
         await(() -> canary() == CanaryState.IDLE);

@@ -33,7 +33,8 @@ class BackendTest {
 
         assertThat(ask(stage.leader(), "to bob", new Write.GrantFloor(ROOM, "bob")))
                 .isEqualTo(first);
-        assertThat(stage.cluster.ok(new Read.ListEvents(ROOM, 0, 10)).events())
+        assertThat(stage.cluster.ok(new Read.ListEvents(ROOM, 0, 100)).events())
+                .filteredOn(event -> event.type() != Event.Type.SPEAKER_CONNECTED)
                 .extracting(Event::participant)
                 .containsExactly("", "ann", "bob", "cat");
     }

@@ -56,6 +56,9 @@ public sealed interface Command {
     /** A webhook's receiver has taken the events up to this one. */
     record Delivered(String webhook, long event) implements Command {}
 
+    /** A speaker has connected, or is lost. */
+    record Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) implements Command {}
+
     /** What the leader proposes for a caller's command. */
     static Command forLog(Command command) {
         return command instanceof Call call && call.write() instanceof Write.GrantFloor ? new Announce(call) : command;
@@ -95,6 +98,8 @@ public sealed interface Command {
             case Announce(Call call) -> write(out.u8(20), call);
             case Schedule(long fence, long afterNs) -> out.u8(21).varint(fence).varint(afterNs);
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
+            case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
+                speaker.write(out.u8(50)).bool(connected).varint(atMs);
             case Pass(long fence) -> out.u8(4).varint(fence);
             case Depose(int slot, long epoch) -> out.u8(5).varint(slot).varint(epoch);
             case Fill(int slot, long epoch, String broker) ->
@@ -122,6 +127,7 @@ public sealed interface Command {
             case 21 -> new Schedule(in.varint(), in.varint());
             case 30 -> new Refuse(readInnerCall(in), in.text());
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
+            case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             default -> throw new MalformedException("unknown registry command");
         };
     }

@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The last room and floor events. An event's id is the catalog version that it describes. */
+/** The last events of rooms, floors and speakers. An event's id is at least the catalog version that it describes. */
 public final class EventLog {
     static final int KEPT = 100_000;
 
@@ -34,6 +35,25 @@ public final class EventLog {
             }
         }
         return new Read.EventPage(found, next, id < forgottenId);
+    }
+
+    /** No event has a higher id, and each later one will. */
+    public long lastId(long version) {
+        return Math.max(version, byId.isEmpty() ? forgottenId : byId.lastKey());
+    }
+
+    /** A speaker's event changes no catalog, so it takes the id after the last, and the ids run ahead of the versions. */
+    void add(long version, Event.Type type, long atMs, Room room, String participant) {
+        boolean isChange = type != Event.Type.SPEAKER_CONNECTED && type != Event.Type.SPEAKER_LOST;
+        long id = lastId(isChange ? version - 1 : version) + 1;
+        add(new Event(
+                id,
+                type,
+                atMs,
+                room.name(),
+                room.id(),
+                participant,
+                room.floor().grant()));
     }
 
     void add(Event event) {

@@ -35,6 +35,7 @@ public final class RegistryState implements ReplicatedState {
     private final EventLog events = new EventLog();
     private final Webhooks webhooks = new Webhooks();
     private final Placement placement;
+    private final ConnectedSpeakers speakers;
     private final RoomRules rooms;
     private final SlotRules slots;
     private final ClusterRules cluster;
@@ -58,6 +59,7 @@ public final class RegistryState implements ReplicatedState {
         this.feed = feed;
         this.observer = observer;
         placement = new Placement(catalog);
+        speakers = new ConnectedSpeakers(catalog, events);
         rooms = new RoomRules(catalog, feed, fences, placement, events);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
@@ -81,6 +83,10 @@ public final class RegistryState implements ReplicatedState {
 
     public EventLog events() {
         return events;
+    }
+
+    public ConnectedSpeakers speakers() {
+        return speakers;
     }
 
     public Webhooks webhooks() {
@@ -142,7 +148,8 @@ public final class RegistryState implements ReplicatedState {
                 Snapshot.of(fences.snapshot()),
                 recentWrites.snapshot(),
                 events.snapshot(),
-                Snapshot.of(webhooks.snapshot())));
+                Snapshot.of(webhooks.snapshot()),
+                speakers.snapshot()));
     }
 
     @Override
@@ -157,6 +164,7 @@ public final class RegistryState implements ReplicatedState {
             recentWrites.restore(in);
             events.restore(in);
             webhooks.restore(in);
+            speakers.restore(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -180,6 +188,8 @@ public final class RegistryState implements ReplicatedState {
                     feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster
                 }
             }
+            case Command.Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
+                speakers.attend(speaker, connected, atMs);
             case Command.Pass(long version) -> pass(version);
             case Command.Depose(int slot, long epoch) -> slots.depose(slot, epoch);
             case Command.Fill(int slot, long epoch, String broker) -> slots.fill(slot, epoch, broker);
@@ -216,7 +226,7 @@ public final class RegistryState implements ReplicatedState {
         try {
             return switch (call.write()) {
                 case Write.CreateRoom w -> new Result.RoomIs(rooms.create(w, atMs));
-                case Write.EndRoom w -> new Result.RoomIs(rooms.end(w.room(), atMs));
+                case Write.EndRoom w -> new Result.RoomIs(speakers.onEnded(rooms.end(w.room(), atMs)));
                 case Write.AssignCells w -> new Result.RoomIs(rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
                     new Result.RoomIs(rooms.setFloor(w.room(), w.speaker(), w.expectedGrant(), announced, atMs));
@@ -231,7 +241,7 @@ public final class RegistryState implements ReplicatedState {
                 case Write.Drain w -> change(() -> cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
                 case Write.CancelDrain w -> change(() -> cluster.drain(w.target(), w.name(), 0));
                 case Write.PutWebhook w ->
-                    change(() -> webhooks.put(w.name(), w.url(), call.nonce(), catalog.version()));
+                    change(() -> webhooks.put(w.name(), w.url(), call.nonce(), events.lastId(catalog.version())));
                 case Write.RemoveWebhook w -> change(() -> webhooks.remove(w.name()));
             };
         } catch (RefusedException e) {

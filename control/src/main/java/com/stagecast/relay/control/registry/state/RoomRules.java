@@ -170,14 +170,7 @@ final class RoomRules {
     }
 
     private Room announce(Event.Type type, Room room, String participant, long atMs) {
-        events.add(new Event(
-                catalog.version(),
-                type,
-                atMs,
-                room.name(),
-                room.id(),
-                participant,
-                room.floor().grant()));
+        events.add(catalog.version(), type, atMs, room, participant);
         return room;
     }
 

@@ -93,6 +93,29 @@ class RegistryStateTest {
     }
 
     @Test
+    void tellsOfEachSpeakersComingOnceAcrossASnapshotAndToWebhooksOnlyFromThenOn() throws IOException {
+        long room =
+                ((Result.RoomIs) write(new Write.CreateRoom("final"))).room().id();
+        ConnectedSpeakers.Speaker ann = new ConnectedSpeakers.Speaker(room, "ann");
+        apply(new Command.Attend(ann, false, 1), new Command.Attend(ann, true, 2));
+        state = restored(bytesOf(state.snapshot()));
+        write(new Write.PutWebhook("backend", "https://example.com/"));
+
+        apply(new Command.Attend(ann, true, 3));
+        write(new Write.EndRoom("final"));
+        apply(new Command.Attend(ann, true, 4));
+
+        assertThat(state.events().after("", 0, 10).events())
+                .extracting(Event::type)
+                .containsExactly(Event.Type.ROOM_CREATED, Event.Type.SPEAKER_CONNECTED, Event.Type.ROOM_ENDED);
+        long delivered = state.webhooks().all().getFirst().delivered();
+        assertThat(state.events().after("", delivered, 10).events())
+                .extracting(Event::type)
+                .containsExactly(Event.Type.ROOM_ENDED);
+        assertThat(state.speakers().all()).isEmpty();
+    }
+
+    @Test
     void keepsASnapshotAsItWasWhileCommandsGoOn() throws IOException {
         ReplicatedState.Snapshot snapshot = state.snapshot();
         byte[] before = bytesOf(snapshot);

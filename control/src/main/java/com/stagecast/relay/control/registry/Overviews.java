@@ -1,0 +1,126 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.uplink.CellRecords.Crowd;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Answers what is on air: a room's speakers, and the rooms in the order in which they matter to an operator. */
+final class Overviews {
+    private static final int SPEAKERS_SHOWN = 10;
+
+    private final Catalog catalog;
+    private final ConnectedSpeakers speakers;
+    private final CellSurvey survey;
+    private final Rolls rolls;
+
+    Overviews(RegistryState state, CellSurvey survey, Rolls rolls) {
+        this.catalog = state.catalog();
+        this.speakers = state.speakers();
+        this.survey = survey;
+        this.rolls = rolls;
+    }
+
+    Read.SpeakerPage speakers(Room room, String after, int limit) {
+        List<Read.Speaker> page = speakers.page(room.id(), after, limit).stream()
+                .map(each -> new Read.Speaker(
+                        each.getKey().participant(),
+                        room.floor().isHeldBy(each.getKey().participant()),
+                        each.getValue()))
+                .toList();
+        String next = page.size() == limit ? page.getLast().participant() : "";
+        return new Read.SpeakerPage(page, next, rolls.air(room), rolls.oversees(room));
+    }
+
+    /** The cells' largest rooms give the order. A room that is small in some cell is missing there, so a page is counted anew. */
+    void overview(Read.GetOverview asked, Consumer<Read.Overview> done) {
+        survey.<List<Crowd>>ask(_ -> new Question.Crowds(List.of()), largest -> {
+            Map<Long, Long> roughly = sum(largest);
+            List<Room> heard = roughly.keySet().stream()
+                    .flatMap(id -> Stream.ofNullable(catalog.room(id)))
+                    .sorted(Comparator.comparing((Room room) -> roughly.get(room.id()), Comparator.reverseOrder())
+                            .thenComparing(Room::name))
+                    .toList();
+            List<Room> found = find(asked.search(), heard, asked.offset() + asked.limit() + 1);
+            List<Room> page =
+                    found.stream().skip(asked.offset()).limit(asked.limit()).toList();
+            int next = found.size() > asked.offset() + asked.limit() ? asked.offset() + asked.limit() : 0;
+            List<Room> dead = heard.stream()
+                    .filter(room -> rolls.air(room) == Read.Air.LOST || rolls.air(room) == Read.Air.SILENT)
+                    .limit(asked.limit())
+                    .toList();
+            Consumer<CellSurvey.Replies<List<Crowd>>> finish = counted -> {
+                Map<Long, Long> listeners = sum(counted);
+                done.accept(new Read.Overview(
+                        describe(page, listeners), next, describe(dead, listeners), counted.silentCells()));
+            };
+            List<Long> ids = Stream.concat(page.stream(), dead.stream())
+                    .map(Room::id)
+                    .distinct()
+                    .toList();
+            if (ids.isEmpty() || largest.byCell().values().stream().allMatch(all -> all.size() < Question.MAX_ITEMS)) {
+                finish.accept(largest);
+            } else {
+                survey.ask(
+                        _ -> new Question.Crowds(ids), finish); // takes the first question's place, so is not refused
+            }
+        });
+    }
+
+    /** The room of that very name, those with listeners, those with a speaker, and then the rest by name. */
+    private List<Room> find(String search, List<Room> heard, int limit) {
+        String wanted = search.toLowerCase(Locale.ROOT);
+        Set<Room> found = new LinkedHashSet<>();
+        Stream<Room> withSpeakers = speakers.all().map(each -> catalog.room(each.room()));
+        for (Iterator<Room> rooms : List.of(
+                Stream.ofNullable(catalog.room(search)).iterator(),
+                heard.iterator(),
+                withSpeakers.iterator(),
+                catalog.rooms().values().iterator())) {
+            while (found.size() < limit && rooms.hasNext()) {
+                Room room = rooms.next();
+                if (room != null && room.name().toLowerCase(Locale.ROOT).contains(wanted)) {
+                    found.add(room);
+                }
+            }
+        }
+        return new ArrayList<>(found);
+    }
+
+    private List<Read.RoomNow> describe(List<Room> rooms, Map<Long, Long> listeners) {
+        return rooms.stream()
+                .map(room -> new Read.RoomNow(
+                        RoomInfo.of(room),
+                        rolls.air(room),
+                        listeners.getOrDefault(room.id(), 0L),
+                        speakers.page(room.id(), "", SPEAKERS_SHOWN).stream()
+                                .map(each -> each.getKey().participant())
+                                // The record of a loss takes a moment longer than the news.
+                                .filter(name -> !room.floor().isHeldBy(name) || rolls.air(room) != Read.Air.LOST)
+                                .toList()))
+                .toList();
+    }
+
+    private static Map<Long, Long> sum(CellSurvey.Replies<List<Crowd>> replies) {
+        Map<Long, Long> listeners = new HashMap<>();
+        replies.byCell()
+                .values()
+                .forEach(crowds -> crowds.forEach(each -> listeners.merge(each.room(), each.listeners(), Long::sum)));
+        return listeners;
+    }
+}

@@ -1,0 +1,159 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
+import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What the brokers' {@link Census} says. Every member hears them, so a new leader has them at hand. A speaker is lost
+ * only when a broker of their room goes on calling the roll without them, never because the calls have stopped.
+ */
+final class Rolls {
+    /** With each roll call. The rest wait for the next, so that a crowd of speakers holds up no caller's write. */
+    private static final int MAX_PROPOSALS = 512;
+
+    private final Env env;
+    private final Catalog catalog;
+    private final ConnectedSpeakers recorded;
+    private final Map<String, Run> runs = new HashMap<>();
+    private final Map<String, Long> nodesUntilNs = new HashMap<>();
+    private final Map<Speaker, Sighting> sightings = new LinkedHashMap<>();
+    private long tendAtNs;
+
+    /** A broker's unbroken run of calls, in which it has named everybody by {@code completeAtNs}. */
+    private record Run(long completeAtNs, long lastNs) {}
+
+    /** They are speaking while either broker says so. */
+    private record Sighting(long untilNs, long speakingUntilNs) {}
+
+    Rolls(Env env, Catalog catalog, ConnectedSpeakers recorded) {
+        this.env = env;
+        this.catalog = catalog;
+        this.recorded = recorded;
+    }
+
+    void onMessage(Link from, Reader in) {
+        if (from.role() != Role.BROKER) {
+            throw new MalformedException("only brokers call the roll");
+        }
+        long nowNs = env.nowNs();
+        Census.read(in, new Census.Hearer() {
+            @Override
+            public void onCall(int longestWait) {
+                Run run = runs.get(from.node());
+                long completeAtNs = run != null && isCurrent(run) ? run.completeAtNs() : after(nowNs, longestWait);
+                runs.put(from.node(), new Run(completeAtNs, nowNs));
+            }
+
+            @Override
+            public void onNode(String name) {
+                if (catalog.node(name) != null) {
+                    nodesUntilNs.put(name, after(nowNs, 1));
+                }
+            }
+
+            @Override
+            public void onSpeaker(long room, String participant, boolean silent, int wait) {
+                Speaker speaker = new Speaker(room, participant);
+                boolean fits = sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker);
+                if (fits && catalog.room(room) != null) {
+                    Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0));
+                    sightings.put(
+                            speaker,
+                            new Sighting(after(nowNs, wait), silent ? old.speakingUntilNs() : after(nowNs, wait)));
+                }
+            }
+        });
+    }
+
+    /** Whether a bridge of its cell hears a node. */
+    boolean hears(String node) {
+        return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
+    }
+
+    /** Whether this member would know if one of the room's speakers came or went. */
+    boolean oversees(Room room) {
+        return env.nowNs() < after(calledUntilNs(room), 1);
+    }
+
+    Read.Air air(Room room) {
+        if (!room.floor().isHeldBy(room.floor().speaker())) {
+            return Read.Air.NONE;
+        }
+        Sighting holder = sightings.get(new Speaker(room.id(), room.floor().speaker()));
+        if (holder != null && env.nowNs() < holder.untilNs()) {
+            return env.nowNs() < holder.speakingUntilNs() ? Read.Air.ON_AIR : Read.Air.SILENT;
+        }
+        return oversees(room) ? Read.Air.LOST : Read.Air.UNKNOWN;
+    }
+
+    /** Forgets who has gone. The leader also proposes what the records have yet to show. */
+    long onTick(long nowNs, boolean leading, Consumer<Command> propose) {
+        if (nowNs < tendAtNs) {
+            return tendAtNs;
+        }
+        tendAtNs = nowNs + SpeakerState.ROLL_CALL_NS;
+        runs.values().removeIf(run -> !isCurrent(run));
+        nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
+        sightings.entrySet().removeIf(each -> each.getValue().untilNs() < nowNs && isOver(each));
+        if (leading) {
+            long wallMs = env.wallMs();
+            Stream<Command> lost = recorded.all()
+                    .filter(speaker -> !sightings.containsKey(speaker) && isOverseen(speaker))
+                    .map(speaker -> new Command.Attend(speaker, false, wallMs));
+            Stream<Command> connected = sightings.entrySet().stream()
+                    .filter(each -> nowNs < each.getValue().untilNs() && !recorded.has(each.getKey()))
+                    .map(each -> new Command.Attend(each.getKey(), true, wallMs));
+            Stream.concat(lost, connected).limit(MAX_PROPOSALS).forEach(propose);
+        }
+        return tendAtNs;
+    }
+
+    private boolean isOver(Map.Entry<Speaker, Sighting> sighting) {
+        Room room = catalog.room(sighting.getKey().room());
+        return room == null || sighting.getValue().untilNs() < calledUntilNs(room);
+    }
+
+    private boolean isOverseen(Speaker speaker) {
+        Room room = catalog.room(speaker.room());
+        return room != null && oversees(room);
+    }
+
+    /** The last call of one of the room's brokers that has had the time to name everybody. */
+    private long calledUntilNs(Room room) {
+        long latestNs = Long.MIN_VALUE;
+        for (Lane lane : Lane.values()) {
+            Node broker = catalog.broker(room, lane);
+            Run run = broker == null ? null : runs.get(broker.name());
+            if (run != null && run.lastNs() >= run.completeAtNs()) {
+                latestNs = Math.max(latestNs, run.lastNs());
+            }
+        }
+        return latestNs;
+    }
+
+    private boolean isCurrent(Run run) {
+        return env.nowNs() < after(run.lastNs(), 1);
+    }
+
+    private static long after(long ns, int wait) {
+        return ns + (long) wait * Census.CHANCES * SpeakerState.ROLL_CALL_NS;
+    }
+}

@@ -1,0 +1,97 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The speakers whose last event says that they are connected, with or without the floor, and since when. */
+public final class ConnectedSpeakers {
+    /** As many as one broker takes. */
+    public static final int MAX = 100_000;
+
+    private final Catalog catalog;
+    private final EventLog events;
+    private final NavigableMap<Speaker, Long> sinceMs =
+            new TreeMap<>(Comparator.comparingLong(Speaker::room).thenComparing(Speaker::participant));
+
+    public record Speaker(long room, String participant) {
+        Writer write(Writer out) {
+            return out.varint(room).text(participant);
+        }
+
+        static Speaker read(Reader in) {
+            return new Speaker(in.varint(), in.text());
+        }
+    }
+
+    ConnectedSpeakers(Catalog catalog, EventLog events) {
+        this.catalog = catalog;
+        this.events = events;
+    }
+
+    public Stream<Speaker> all() {
+        return sinceMs.keySet().stream();
+    }
+
+    public boolean has(Speaker speaker) {
+        return sinceMs.containsKey(speaker);
+    }
+
+    /** A room's speakers by name, starting after one. */
+    public List<Map.Entry<Speaker, Long>> page(long room, String after, int limit) {
+        List<Map.Entry<Speaker, Long>> page = new ArrayList<>();
+        for (Map.Entry<Speaker, Long> next = sinceMs.higherEntry(new Speaker(room, after));
+                next != null && next.getKey().room() == room && page.size() < limit;
+                next = sinceMs.higherEntry(next.getKey())) {
+            page.add(next);
+        }
+        return page;
+    }
+
+    void attend(Speaker speaker, boolean connected, long atMs) {
+        Room room = catalog.room(speaker.room());
+        if (room == null || has(speaker) == connected || (connected && sinceMs.size() >= MAX)) {
+            return;
+        }
+        if (connected) {
+            sinceMs.put(speaker, atMs);
+        } else {
+            sinceMs.remove(speaker);
+        }
+        Event.Type type = connected ? Event.Type.SPEAKER_CONNECTED : Event.Type.SPEAKER_LOST;
+        events.add(catalog.version(), type, atMs, room, speaker.participant());
+    }
+
+    /** The room's own event says that they are all gone. */
+    Room onEnded(Room room) {
+        sinceMs.subMap(new Speaker(room.id(), ""), new Speaker(room.id() + 1, ""))
+                .clear();
+        return room;
+    }
+
+    Snapshot snapshot() {
+        List<Map.Entry<Speaker, Long>> copy =
+                sinceMs.entrySet().stream().map(Map.Entry::copyOf).toList();
+        return copy.isEmpty()
+                ? Snapshot.of(_ -> {})
+                : Snapshot.ofList(copy, (out, each) -> each.getKey().write(out).varint(each.getValue()));
+    }
+
+    /** They come last in a snapshot, and only if there are any. */
+    void restore(Reader in) {
+        sinceMs.clear();
+        for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {
+            sinceMs.put(Speaker.read(in), in.varint());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/** Tells the cells which floor holders are here, and the registry of every speaker and of the servers that bridges hear. */
+final class CensusTaker {
+    /** Holders are named in every call. The other speakers take turns, about this many at a time. */
+    private static final int WAITING_PER_CALL = 1000;
+
+    private final Mesh mesh;
+    private final Speakers speakers;
+    private final Set<String> nodes = new LinkedHashSet<>();
+
+    CensusTaker(Mesh mesh, Speakers speakers) {
+        this.mesh = mesh;
+        this.speakers = speakers;
+    }
+
+    void onMessage(Link from, Reader in) {
+        if (from.role() != Role.BRIDGE) {
+            throw new MalformedException("only a bridge calls its cell's roll");
+        }
+        Census.read(in, new Census.Hearer() {
+            @Override
+            public void onCall(int longestWait) {}
+
+            @Override
+            public void onNode(String name) {
+                Node node = mesh.catalog().node(name);
+                if (node != null && node.cell().equals(from.cell())) {
+                    nodes.add(name);
+                }
+            }
+
+            @Override
+            public void onSpeaker(long room, String participant, boolean silent, int wait) {
+                throw new MalformedException("a bridge has no speakers");
+            }
+        });
+    }
+
+    void call(long nowNs, LongConsumer holderIsHere) {
+        int longestWait = 1 + speakers.connections() / WAITING_PER_CALL;
+        Census roll = new Census(mesh.links(Role.REGISTRY), longestWait);
+        nodes.forEach(roll::node);
+        nodes.clear();
+        speakers.forEachMicrophone((microphone, holds) -> {
+            // A muted encoder's frames are far enough apart for its edge to pass for idle between them.
+            boolean spoke = microphone.highest() != microphone.highestAtRoll;
+            microphone.highestAtRoll = microphone.highest();
+            boolean attended = microphone.isAttended(nowNs);
+            microphone.silentRolls = spoke || !holds ? 0 : microphone.silentRolls + 1;
+            microphone.rollsToWait--;
+            if (!spoke && !attended) {
+                microphone.rollsToWait = 0;
+                return;
+            }
+            if (holds && attended) {
+                holderIsHere.accept(microphone.room);
+            }
+            if (holds || microphone.rollsToWait <= 0) {
+                microphone.rollsToWait = holds ? 1 : longestWait;
+                boolean silent = microphone.silentRolls * SpeakerState.ROLL_CALL_NS >= Census.SILENT_AFTER_NS;
+                roll.speaker(microphone.room, microphone.speaker, silent, microphone.rollsToWait);
+            }
+        });
+        roll.finish();
+    }
+}

@@ -1,0 +1,87 @@
+import type { Cell, Cluster, Node, Slot } from "./api.js";
+import { drainControl, isCounted, isStopped } from "./drains.js";
+import { find } from "./page.js";
+import { type Column, count, fill, toned, verdict } from "./table.js";
+
+function seated(part: Cell | Node, cluster: Cluster): string {
+  const listeners = isCounted(part, cluster) ? part.listeners.toLocaleString("en") : "?";
+  return part.seats === 0 ? "" : `${listeners} of ${part.seats.toLocaleString("en")}`;
+}
+
+function upOf(nodes: Node[]): HTMLElement {
+  const meant = nodes.filter((node) => !isStopped(node));
+  const up = meant.filter((node) => node.health === "up").length;
+  return verdict(up === meant.length, `${up} of ${meant.length}`);
+}
+
+function cellColumns(cluster: Cluster): Column<Cell>[] {
+  return [
+    ["Cell", (cell) => cell.name],
+    ["Directory", ({ health }) => verdict(health === "up", health === "up" ? "up" : "no answer")],
+    ["Nodes up", (cell) => upOf(cluster.nodes.filter((node) => node.cell === cell.name))],
+    [
+      "Canary",
+      ({ canary = "none", health }) =>
+        canary === "hearing" || canary === "deaf"
+          ? verdict(canary === "hearing", canary)
+          : health === "up"
+            ? canary
+            : "?",
+    ],
+    ["Listeners", (cell) => seated(cell, cluster)],
+    ["Weight", (cell) => cell.weight],
+    ["", (cell) => drainControl(cell, cluster)],
+  ];
+}
+
+function slotColumns({ nodes }: Cluster): Column<Slot>[] {
+  return [
+    ["Lane", (slot) => slot.lane.toUpperCase()],
+    ["Slot", (slot) => slot.id],
+    [
+      "Broker",
+      ({ broker, deposed }) => {
+        const isUp = nodes.some((node) => node.name === broker && node.health === "up");
+        return verdict(isUp, broker ? broker + (isUp ? "" : " (down)") : deposed ? `fencing ${deposed}` : "vacant");
+      },
+    ],
+    ["Bridges up", ({ lane }) => upOf(nodes.filter((node) => node.lane === lane && node.roles.includes("bridge")))],
+    ["Rooms", (slot) => slot.rooms],
+  ];
+}
+
+function nodeColumns(cluster: Cluster): Column<Node>[] {
+  const vital = (show: (vitals: Node["vitals"]) => string | number | HTMLElement) => (node: Node) => {
+    if (!node.roles.includes("voice") || node.health !== "up") return "";
+    return isCounted(node, cluster) ? show(node.vitals) : "?";
+  };
+  const mayDrain = (node: Node) => node.roles.includes("voice") || node.roles.includes("broker");
+  return [
+    ["Node", (node) => node.name],
+    ["Health", (node) => (isStopped(node) ? toned("warn", "stopped") : verdict(node.health === "up", node.health))],
+    ["Roles", (node) => node.roles.join(", ")],
+    ["Cell", (node) => node.cell],
+    ["Address", (node) => node.address],
+    ["Listeners", (node) => seated(node, cluster)],
+    ["Feed", vital(({ fed }) => verdict(fed, fed ? "alive" : "dead"))],
+    ["Load", vital(({ load_percent }) => `${load_percent}%`)],
+    ["Frame age", vital(({ frame_age_ms }) => `${frame_age_ms} ms`)],
+    ["Drops", vital(({ dropped }) => dropped)],
+    ["", (node) => (mayDrain(node) ? drainControl(node, cluster) : "")],
+  ];
+}
+
+export function showCluster(cluster: Cluster): void {
+  const listeners = cluster.cells.reduce((sum, cell) => sum + cell.listeners, 0);
+  const silent = cluster.cells.filter((cell) => !isCounted(cell, cluster)).map((cell) => cell.name);
+  find("#summary").textContent = [
+    count(listeners, "listener") + (silent.length === 0 ? "" : `, not counting ${silent.join(", ")}`),
+    count(cluster.rooms, "room"),
+    `${count(cluster.barriers, "barrier")} pending`,
+    `leader ${cluster.leader}`,
+  ].join(" · ");
+  const wellLast = [...cluster.nodes].sort((a, b) => Number(a.health === "up") - Number(b.health === "up"));
+  fill(find("#cells"), cellColumns(cluster), cluster.cells);
+  fill(find("#slots"), slotColumns(cluster), cluster.slots);
+  fill(find("#nodes"), nodeColumns(cluster), wellLast);
+}

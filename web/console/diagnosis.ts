@@ -1,0 +1,38 @@
+import { call, type Finding, path } from "./api.js";
+import { find, onSubmit, refreshNow, say } from "./page.js";
+import { type Column, fill, verdict } from "./table.js";
+
+const FINDINGS: Column<Finding>[] = [
+  ["Step", ({ step, ok }) => verdict(ok, `${ok ? "✓" : "✗"} ${step}`)],
+  ["Finding", (finding) => finding.detail],
+];
+
+const form = find<HTMLFormElement>("#diagnose");
+
+/** What is being asked, at each refresh, until a name is changed. */
+let target = "";
+
+function show(findings: Finding[], problem: string): void {
+  fill(find("#findings"), FINDINGS, findings);
+  find("#findings").hidden = findings.length === 0;
+  say("#undiagnosed", problem);
+}
+
+export async function diagnose(): Promise<void> {
+  const asked = target;
+  if (asked === "") return;
+  const { findings, problem = "" } = await call<{ findings: Finding[]; problem?: string }>("GET", asked).catch(
+    (error: Error) => ({ findings: [], problem: error.message }),
+  );
+  if (asked === target) show(findings, problem);
+}
+
+form.oninput = () => {
+  target = "";
+  show([], "");
+};
+
+onSubmit(form, (field) => {
+  target = path`/v1/rooms/${field("room")}/listeners/${field("participant")}/diagnosis`;
+  refreshNow();
+});

@@ -1,0 +1,62 @@
+import { type Cell, type Cluster, call, type Node, path } from "./api.js";
+import { ask } from "./page.js";
+import { button, count, element, toned } from "./table.js";
+
+/** A drain moves only listeners and slots, so a node with any other role runs on after it. */
+function stopsWhenDrained(node: Node): boolean {
+  return node.roles.every((role) => role === "voice" || role === "broker");
+}
+
+/** Whether it is down because its drain has ended. */
+export function isStopped(node: Node): boolean {
+  return node.health === "down" && node.drain_by_ms !== 0 && node.drain_by_ms <= Date.now() && stopsWhenDrained(node);
+}
+
+/** Only its cell's directory knows a voice server's listeners and figures. */
+export function isCounted(part: Cell | Node, { cells }: Cluster): boolean {
+  if (!("roles" in part)) return part.health === "up";
+  return !part.roles.includes("voice") || cells.some((cell) => cell.name === part.cell && cell.health === "up");
+}
+
+/** How far a drain has got, or nothing if there is none. */
+export function progress(part: Cell | Node, cluster: Cluster): string {
+  if (part.drain_by_ms === 0) return "";
+  const isNode = "roles" in part;
+  if (isNode && isStopped(part)) return "drained and stopped";
+  const deadline = new Date(part.drain_by_ms).toLocaleTimeString();
+  if (!isCounted(part, cluster)) return `draining by ${deadline}, progress unknown`;
+  const slots = cluster.slots.filter(({ broker, deposed }) => isNode && [broker, deposed].includes(part.name));
+  const servers = cluster.nodes.filter((node) => (isNode ? node.name : node.cell) === part.name);
+  const onAir = servers.reduce((sum, node) => sum + node.vitals.on_air, 0);
+  const left = [count(part.listeners, "listener"), count(slots.length, "slot"), count(onAir, "speaker")];
+  const rest = left.filter((each) => !each.startsWith("0 "));
+  if (rest.length > 0) return `draining by ${deadline}, ${rest.join(" and ")} left`;
+  return isNode && stopsWhenDrained(part) ? `drained, stops at ${deadline}` : "drained";
+}
+
+export function drainControl(part: Cell | Node, cluster: Cluster): HTMLElement {
+  const { name } = part;
+  const target = path`/v1/${"roles" in part ? "nodes" : "cells"}/${name}/drain`;
+  if (part.drain_by_ms === 0) {
+    return button("Drain", `Drain ${name}`, () =>
+      ask("drain", `Drain ${name}?`, consequence(part), (field) =>
+        call("PUT", target, { within_ms: 1000 * Number(field("seconds")), force: field("force") !== "" }),
+      ),
+    );
+  }
+  const after =
+    "roles" in part && isStopped(part)
+      ? `It has stopped, and this does not start it. Run systemctl start stagecast@${name} on its host too.`
+      : "It takes work again.";
+  const undo = button("Undrain", `Undrain ${name}`, () =>
+    ask("confirm", `Undrain ${name}?`, after, () => call("DELETE", target)),
+  );
+  return element("span", toned("warn", progress(part, cluster)), " ", undo);
+}
+
+function consequence(part: Cell | Node): string {
+  if (!("roles" in part)) return "Its listeners move to other cells by the deadline. Its nodes keep running.";
+  return stopsWhenDrained(part)
+    ? "Its work moves to other nodes. At the deadline the node stops, and stays stopped until you start it on its host."
+    : "Its listeners and slots move to other nodes. It keeps running, for its other roles.";
+}

@@ -1,0 +1,95 @@
+import { call, type Overview, path, type RoomNow } from "./api.js";
+import { ask, find, refreshNow, say } from "./page.js";
+import { button, type Column, count, element, fill, toned } from "./table.js";
+
+const PAGE = 10;
+
+const search = find<HTMLInputElement>("#search");
+let offset = 0;
+
+function air({ air, listeners, room }: RoomNow): HTMLElement {
+  const tone = listeners > 0 ? "bad" : "warn";
+  return {
+    on_air: toned("good", "on air"),
+    silent: toned(tone, "silent"),
+    lost: toned(tone, "not connected"),
+    none: toned("faint", room.floor.pending ? "changing hands" : "off"),
+    unknown: toned("warn", "unknown"),
+  }[air];
+}
+
+/** The grant is the one that was on the page, so that a change made meanwhile by somebody else is not undone unseen. */
+function askForFloor({ room: { name, floor }, speakers }: RoomNow): void {
+  const target = path`/v1/rooms/${name}/floor`;
+  find("#connected").replaceChildren(...speakers.map((speaker) => new Option(speaker, speaker)));
+  const holder = floor.speaker ? `${floor.speaker} has it now.` : "It is free.";
+  const connected = speakers.length > 0 ? `Connected: ${speakers.join(", ")}.` : "No speaker is connected.";
+  ask("floor", `Pass the floor of ${name}`, `${holder} ${connected}`, (field) =>
+    call("PUT", target, { speaker: field("speaker"), expected_grant: floor.grant }),
+  );
+}
+
+function controls(now: RoomNow): HTMLElement {
+  const { name, floor } = now.room;
+  const pass = button("Pass floor", `Pass the floor of ${name}`, () => askForFloor(latest(now)));
+  const free = button("Free floor", `Free the floor of ${name}`, () => {
+    const { speaker, grant } = latest(now).room.floor;
+    ask("confirm", `Free the floor of ${name}?`, `${speaker} is cut off at once.`, () =>
+      call("DELETE", path`/v1/rooms/${name}/floor?expected_grant=${grant}`),
+    );
+  });
+  const end = button("End", `End ${name}`, () => {
+    const cost = `This disconnects its speakers and ${count(latest(now).listeners, "listener")}, and cannot be undone.`;
+    ask("confirm", `End ${name}?`, cost, () => call("DELETE", path`/v1/rooms/${name}`));
+  });
+  return element("span", pass, " ", Object.assign(free, { disabled: floor.speaker === "" }), " ", end);
+}
+
+function atLeast(listeners: number): string {
+  return listeners === 0 ? "?" : `at least ${listeners.toLocaleString("en")}`;
+}
+
+let shown: RoomNow[] = [];
+
+/** A button outlives the refresh that made it. */
+function latest(now: RoomNow): RoomNow {
+  return shown.find(({ room }) => room.name === now.room.name) ?? now;
+}
+
+export function fetchRooms(): Promise<Overview> {
+  return call("GET", path`/v1/overview?search=${search.value.trim()}&offset=${offset}&limit=${PAGE}`);
+}
+
+export function showRooms({ rooms, next, silent_cells }: Overview): void {
+  const columns: Column<RoomNow>[] = [
+    ["Room", ({ room }) => room.name],
+    ["Air", air],
+    ["Floor", ({ room }) => room.floor.speaker || "free"],
+    ["Connected speakers", ({ speakers }) => speakers.join(", ")],
+    ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],
+    ["Cells", ({ room }) => room.cells.join(", ") || "any"],
+    ["", controls],
+  ];
+  shown = rooms;
+  fill(find("#rooms"), columns, rooms);
+  const none = offset > 0 ? "No more rooms" : search.value.trim() ? "No room's name contains that" : "No rooms";
+  say("#page", rooms.length > 0 ? `${offset + 1} to ${offset + rooms.length}` : none);
+  find<HTMLButtonElement>("#previous").disabled = offset === 0;
+  find<HTMLButtonElement>("#next").disabled = next === 0;
+}
+
+function turnTo(first: number): void {
+  offset = Math.max(0, first);
+  refreshNow();
+}
+
+search.oninput = () => turnTo(0);
+find("#previous").onclick = () => turnTo(offset - PAGE);
+find("#next").onclick = () => turnTo(offset + PAGE);
+find("#new-room").onclick = () =>
+  ask("create", "New room", "", async (field) => {
+    const room = field("room");
+    await call("POST", "/v1/rooms", { room });
+    search.value = room; // An empty room would be pages away.
+    offset = 0;
+  });

@@ -1,0 +1,93 @@
+import type { Cluster, Overview } from "./api.js";
+import { isCounted, isStopped, progress } from "./drains.js";
+import { find } from "./page.js";
+import { count, show, toned } from "./table.js";
+
+/** As in the LoopSaturated alert. */
+const SATURATED_PERCENT = 85;
+
+/** Beyond this many, a line gives only the number. The tables have the rest. */
+const NAMED = 6;
+
+function some(names: string[]): string {
+  return names.slice(0, NAMED).join(", ") + (names.length > NAMED ? ` and ${names.length - NAMED} more` : "");
+}
+
+/** One line about all the parts that a test picks, or none. */
+function about<T extends { name: string }>(parts: T[], test: (part: T) => boolean, line: (names: string) => string) {
+  const names = parts.filter(test).map(({ name }) => name);
+  return names.length === 0 ? [] : [line(some(names))];
+}
+
+/** What listeners notice, or will with the next failure. The worst comes first. */
+function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[] {
+  const { cells, nodes, slots } = cluster;
+  const dead = dead_air.slice(0, NAMED).map(({ room, air, listeners }) => {
+    const cause = air === "lost" ? "is not connected" : "has sent no audio for over 10 s";
+    return `Dead air in ${room.name}, for ${count(listeners, "listener")}: ${room.floor.speaker} ${cause}.`;
+  });
+  const more = dead_air.slice(NAMED).map(({ room }) => room.name);
+  return [
+    ...dead,
+    ...(more.length === 0 ? [] : [`Dead air in smaller rooms too, such as ${more.slice(0, NAMED).join(", ")}.`]),
+    ...about(
+      cells,
+      (cell) => cell.canary === "deaf",
+      (names) => `Newcomers get no audio in ${names}: the canary is deaf.`,
+    ),
+    ...about(
+      cells,
+      (cell) => cell.health !== "up" || silent_cells.includes(cell.name),
+      (names) => `No answer from the directory of ${names}. Its listeners are not counted, and it may take no joins.`,
+    ),
+    ...about(
+      nodes,
+      (node) => node.health === "down" && !isStopped(node),
+      (names) => `Down: ${names}.`,
+    ),
+    ...about(
+      nodes,
+      (node) => node.health === "unknown",
+      (names) => `Out of reach: ${names}.`,
+    ),
+    ...about(
+      nodes,
+      (node) => node.roles.includes("voice") && node.health === "up" && isCounted(node, cluster) && !node.vitals.fed,
+      (names) => `No audio reaches ${names}.`,
+    ),
+    ...slots
+      .filter(({ broker }) => broker === "")
+      .map(({ id, lane }) => `Slot ${id} of lane ${lane.toUpperCase()} has no broker, so its rooms have one lane.`),
+  ];
+}
+
+function notes(cluster: Cluster, { rooms }: Overview): string[] {
+  return [
+    ...about(
+      cluster.nodes,
+      (node) => node.vitals.load_percent > SATURATED_PERCENT,
+      (names) => `Over ${SATURATED_PERCENT}% busy: ${names}.`,
+    ),
+    ...about(
+      cluster.cells,
+      (cell) => cell.seats > 0 && cell.listeners >= cell.seats,
+      (names) => `Full: ${names}.`,
+    ),
+    ...about(
+      rooms.map(({ room }) => room),
+      (room) => room.floor.pending,
+      (names) => `The floor is changing hands in ${names}.`,
+    ),
+    ...[...cluster.cells, ...cluster.nodes]
+      .filter((part) => part.drain_by_ms !== 0)
+      .slice(0, NAMED)
+      .map((part) => `${part.name} is ${progress(part, cluster)}.`),
+  ];
+}
+
+export function showTroubles(cluster: Cluster, overview: Overview): void {
+  const bad = faults(cluster, overview).map((line) => toned("bad", line, "li"));
+  const lines = [...bad, ...notes(cluster, overview).map((line) => toned("warn", line, "li"))];
+  show(find("#troubles"), lines.length > 0 ? lines : [toned("good", "Nothing is wrong.", "li")]);
+  document.title = `${bad.length > 0 ? `(${bad.length}) ` : ""}Stagecast console`;
+}
