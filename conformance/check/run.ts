@@ -191,7 +191,8 @@ class Run {
     await this.granted;
     await slotHolders(stage);
     await until("every node to be up", async () => {
-      const { nodes, cells } = await this.api.get<Record<"nodes" | "cells", { health: string }[]>>("/v1/cluster");
+      type Parts = { health: string }[];
+      const { nodes, cells } = await this.api.get<{ nodes: Parts; cells: Parts }>("/v1/cluster");
       return [...nodes, ...cells].every(({ health }) => health === "up");
     });
     const own = stayers(this.show.record).flatMap(({ name }) => this.show.listeners.get(name) ?? []);
