@@ -1,7 +1,7 @@
 # An access network for a million simulated listeners
 
 The largest run that held had 150,000 listeners on 690 cores, of which the relay used 24. The rest went on a rented network that charges 4 to 7 µs
-at each end for a packet of any size, and on a socket for each listener. A host could play 4,900. Now it plays 10,000 beside two voice servers, on half of 8 cores.
+at each end for a packet of any size, and on a socket for each listener. A host could play 4,900. Now it plays 10,000 on a third of 8 cores.
 
 ## Where to pack
 
@@ -64,6 +64,19 @@ With 10,000 listeners of one host rejoining at once, the first rehearsal stood s
 With a fixed heap, and the collector at the clients' priority, the longest pause was 47 ms, and the rejoin took 4.8 s in place of 7.1.
 
 That run was still void: 2,500 key exchanges on a thread waited up to 763 ms. So a cell's listeners are now played on the hosts of all other cells, a fifth as many on each.
+
+## Listeners need hosts of their own
+
+We had hoped for 120 hosts of 8 cores, each with two voice servers and 10,000 listeners. Four such hosts were half idle. Twenty-four were not: some ran a third slower than others,
+the tunnel took over a core, and a thread that fell behind had its listeners ask for cover, which put it further behind. Each row is one run of the final with 8 servers a cell and 240,000 listeners.
+
+| Hosts | Clients' threads | Worst lag | Verdict |
+|---|---|---|---|
+| 24 of 8 cores, shared | 4, anywhere | 5,491 ms | void |
+| The same | 6, on the last six cores | 2,212 ms | void, and worse for listeners. The network's kernel threads run on the last two cores, at a lower priority |
+| 24 of 6 cores for servers, and 24 of 8 for listeners | 6, on the first six cores | 168 ms | it counts: the relay failed |
+
+The last run also had the new failover, so it does not say that sharing would still fail. In a cell of 200,000 on 28 hosts of its own, the lag was 42 ms and a key exchange waited 41 ms.
 
 ## Stalls
 
