@@ -30,7 +30,7 @@ export class Namespaces implements Hosts {
   }
 
   ip(member: string): string {
-    return `10.77.${this.members.indexOf(member)}.2`;
+    return `198.19.${this.members.indexOf(member)}.2`;
   }
 
   /** At the ordinary priority, whatever this process has. */
@@ -50,7 +50,7 @@ export class Namespaces implements Hosts {
     }
     const router = this.namespace(ROUTER);
     for (const [index, member] of this.members.entries()) {
-      const [port, gateway] = [this.port(member), `10.77.${index}.1`];
+      const [port, gateway] = [this.port(member), `198.19.${index}.1`];
       ip(
         ["-n", router],
         [
@@ -65,7 +65,7 @@ export class Namespaces implements Hosts {
           `address add ${this.ip(member)}/24 dev eth0`,
           "link set lo up",
           "link set eth0 up",
-          `route add 10.77.0.0/16 via ${gateway}`,
+          `route add 198.19.0.0/16 via ${gateway}`,
         ],
       );
     }

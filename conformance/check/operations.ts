@@ -181,7 +181,7 @@ const complainAlone: Action = async (stage) => {
   const { hearing, listener } = await guest(stage, "cell-1");
   let largest = 0;
   for (let second = 1; second <= 12; second++) {
-    listener.strain = { queuedMs: 5000, missed: second * 1_000_000 };
+    listener.strainMs = 5000;
     await sleep(1000);
     largest = Math.max(largest, await largestBundle(stage));
   }
@@ -189,14 +189,14 @@ const complainAlone: Action = async (stage) => {
   stage.show.removeListener(hearing, true);
 };
 
-/** A queue of 60 to 120 ms makes servers bundle, and leave nothing out. */
+/** A queue of 60 to 70 ms makes servers bundle, and leave nothing out. */
 const complainTogether: Action = async (stage) => {
   const listeners = [...stage.show.listeners.values()];
-  for (const listener of listeners) listener.strain = { queuedMs: 100, missed: 0 };
+  for (const listener of listeners) listener.strainMs = 70;
   await until("bundles of six frames", async () => (await largestBundle(stage)) === 6, 60_000);
   await stage.handOff();
   await sleep(2000);
-  for (const listener of listeners) listener.strain = undefined;
+  for (const listener of listeners) listener.strainMs = undefined;
 };
 
 const IN_ANY_ORDER: Plan[] = [

@@ -25,22 +25,19 @@ export type Standby = ReturnType<typeof readStandby>;
 
 export const writeJoin = (token: string, receipt: Buffer): Buffer => new Writer().text(token).bytes(receipt).done();
 
-/** What a listener tells its server of the network between them. */
-export interface Strain {
-  queuedMs: number;
-  missed: number;
-}
-
+/** `other` is its standby's name to its server, and its server's to its standby. */
 export function writePing(
   askedUs: number,
   wantsSeat: boolean,
-  standby: string,
+  other: string,
   avoid: string,
-  strain?: Strain,
+  strainMs?: number,
 ): Buffer {
-  const ping = new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).bool(false).text(standby).text(avoid);
-  return (strain ? ping.varint(strain.queuedMs).varint(strain.missed) : ping).done();
+  const ping = new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).bool(false).text(other).text(avoid);
+  return (strainMs === undefined ? ping : ping.varint(strainMs)).done();
 }
+
+export const writeStandBy = (server: string): Buffer => new Writer().text(server).done();
 
 export const writeCover = (after: { grant: number; sequence: number }): Buffer =>
   new Writer().u8(Request.COVER).varint(after.grant).varint(after.sequence).done();
@@ -68,7 +65,7 @@ export function readPong(reader: Reader) {
   return {
     askedUs: reader.varint(),
     serverUs: reader.varint(),
-    newest: readMark(reader),
+    onPanel: reader.u8() !== 0,
     standby: readOptionalStandby(reader),
   };
 }

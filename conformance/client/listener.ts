@@ -10,11 +10,11 @@ import {
   Request,
   readReceipt,
   type Standby,
-  type Strain,
   type Welcome,
   writeCover,
   writeJoin,
   writeShow,
+  writeStandBy,
 } from "./listen-wire.js";
 import { Network } from "./network.js";
 import { Seat, type SeatEvents } from "./seat.js";
@@ -49,7 +49,7 @@ export class Listener {
   /** Why it has stopped for good, if it has. */
   ended: Reason | undefined;
   /** What its pings say of its network. It does not measure that itself. */
-  strain: Strain | undefined;
+  strainMs: number | undefined;
   private main: Seat | undefined;
   private spare: Seat | undefined;
   private candidate: Seat | undefined;
@@ -115,7 +115,7 @@ export class Listener {
     if (this.spare && this.spare.silentMs > (this.spare.name ? STANDBY_SILENCE_MS : DIAL_MS)) this.drop(this.spare);
     this.failOver();
     if (this.main?.pingIsDue) this.pingServer();
-    if (this.spare?.pingIsDue) this.spare.ping(false, "", "");
+    if (this.spare?.pingIsDue) this.spare.ping(false, this.main?.name ?? "", "");
     if (this.main && nowMs() > this.renewAtMs) {
       this.renewAtMs = nowMs() + RENEW_AGAIN_MS;
       this.main.session.send(Buffer.of(Request.RENEW));
@@ -153,7 +153,7 @@ export class Listener {
   }
 
   private pingServer(): void {
-    this.main?.ping(true, this.standby ?? "", this.avoid, this.strain);
+    this.main?.ping(true, this.standby ?? "", this.avoid, this.strainMs);
   }
 
   /** Tries its ticket once, and after that joins afresh. */
@@ -169,8 +169,8 @@ export class Listener {
     this.candidate = this.dial(address, resume ? this.ticket : undefined);
   }
 
-  private dial(address: Address, ticket: Share | undefined): Seat {
-    const body = () => (ticket ? EMPTY : writeJoin(this.options.token, this.receipt));
+  private dial(address: Address, ticket: Share | undefined, behind = ""): Seat {
+    const body = () => (ticket ? writeStandBy(behind) : writeJoin(this.options.token, this.receipt));
     return new Seat(this.network, { address, clusterKey: this.options.relay.key, ticket, body }, this.events);
   }
 
@@ -215,7 +215,7 @@ export class Listener {
 
   private offered(seat: Seat, standby: Standby): void {
     if (seat === this.main && !this.spare && nowMs() >= this.spareAtMs)
-      this.spare = this.dial(standby.address, this.ticket);
+      this.spare = this.dial(standby.address, this.ticket, seat.name);
   }
 
   private moved(seat: Seat, leaveCell: boolean): void {

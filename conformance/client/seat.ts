@@ -10,7 +10,6 @@ import {
   readStandby,
   readWelcome,
   type Standby,
-  type Strain,
   type Welcome,
   writePing,
 } from "./listen-wire.js";
@@ -71,10 +70,10 @@ export class Seat {
     return this.welcome !== undefined && nowMs() - this.pingedMs > (this.answered ? PING_MS : PING_AGAIN_MS);
   }
 
-  ping(wantsSeat: boolean, standby: string, avoid: string, strain?: Strain): void {
+  ping(wantsSeat: boolean, other: string, avoid: string, strainMs?: number): void {
     this.pingedMs = nowMs();
     this.answered = false;
-    this.session.send(writePing(nowUs(), wantsSeat, standby, avoid, strain));
+    this.session.send(writePing(nowUs(), wantsSeat, other, avoid, strainMs));
   }
 
   leave(): void {

@@ -27,5 +27,7 @@ public enum Topic {
     /** Seats that newer joins have replaced, from their voice server to the others of its cell. */
     REPLACEMENTS,
     /** Who is there, for operators: bridge to broker, and broker to registry. */
-    CENSUS
+    CENSUS,
+    /** A bridge's roll call of its cell's voice servers. */
+    ROLL
 }

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.media.roll.RollCall;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.Publisher;
@@ -42,6 +43,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Subscriber brokers;
     private final Publisher voiceServers;
     private final Voter voter;
+    private final RollCall rollCall;
     private final Long2ObjectMap<Newest> newestByRoom = new Long2ObjectOpenHashMap<>();
     private long censusAtNs;
 
@@ -58,6 +60,8 @@ public final class Bridge implements Machine, FrameSink {
         brokers = new Subscriber(env, mesh, Role.BROKER, self.lane(), this::brokerOf, this);
         voiceServers = new Publisher(env, mesh.catalog(), CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
         voter = new Voter(env, mesh, self.name());
+        rollCall = new RollCall(env);
+        mesh.on(Topic.ROLL, rollCall::onAnswer);
         mesh.on(Topic.FENCE, voter::onMessage);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() == Role.BROKER) {
@@ -80,7 +84,8 @@ public final class Bridge implements Machine, FrameSink {
             censusAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             takeCensus();
         }
-        return Math.min(Math.min(voiceServers.onTick(), brokers.onTick()), Math.min(voter.onTick(), mesh.onTick()));
+        long audioNs = Math.min(voiceServers.onTick(), brokers.onTick());
+        return Math.min(Math.min(audioNs, rollCall.onTick()), Math.min(voter.onTick(), mesh.onTick()));
     }
 
     @Override

@@ -30,7 +30,7 @@ final class AddressChecks {
 
     /** Whether the request answers the address's challenge, which is good once. */
     boolean prove(long session, Address address, Request request) {
-        return request instanceof Request.Proof(long nonce) && bySession.remove(session, new Check(address, nonce));
+        return request instanceof Request.Proof proof && bySession.remove(session, new Check(address, proof.nonce()));
     }
 
     void forget(long session) {

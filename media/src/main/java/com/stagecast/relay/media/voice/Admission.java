@@ -36,7 +36,7 @@ final class Admission {
     private final Roster roster;
     private final Rules rules;
     private final Seats seats;
-    private final FanOut fanOut;
+    private final Pace pace;
     private final Turns turns = new Turns();
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
@@ -53,13 +53,13 @@ final class Admission {
 
     private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
 
-    Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, FanOut fanOut) {
+    Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, Pace pace) {
         this.env = context.env();
         this.catalog = catalog;
         this.roster = roster;
         this.rules = rules;
         this.seats = seats;
-        this.fanOut = fanOut;
+        this.pace = pace;
     }
 
     /** How long a listener who was turned away for this reason should wait, or 0 if waiting will not help. */
@@ -75,11 +75,11 @@ final class Admission {
     /** 0 if a join can be taken, given how many hellos are being decrypted, and otherwise how long until its turn. */
     long busyForNs(int opening) {
         long nowNs = env.nowNs();
-        if (!isFull(nowNs) && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
+        if (!isFull() && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
         if (!seats.isFull()) {
-            fanOut.bundling.onRush(nowNs);
+            pace.onRush();
         }
         roster.peers().intake().onTurnedAway(!turns.isExhausted(nowNs));
         return turns.next(nowNs);
@@ -133,7 +133,7 @@ final class Admission {
 
     /** Moves on the joins that wait for a feed. */
     void step(long nowNs) {
-        if (!isFull(nowNs)) {
+        if (!isFull()) {
             turns.onRoom(nowNs);
         }
         if (!unfed.isEmpty()) {
@@ -143,8 +143,8 @@ final class Admission {
         }
     }
 
-    private boolean isFull(long nowNs) {
-        return seats.isFull() || fanOut.isBehind(nowNs) || fanOut.congestion.isSaturated(nowNs);
+    private boolean isFull() {
+        return seats.isFull() || pace.isFull();
     }
 
     private @Nullable Reason reserve(

@@ -32,7 +32,7 @@ final class Audiences implements FrameSink {
     private final Mesh mesh;
     private final CellFeed feed;
     private final FanOut fanOut;
-    private final Bundling bundling;
+    private final Wards wards;
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
     private final List<Audience> all = new ArrayList<>();
 
@@ -43,11 +43,11 @@ final class Audiences implements FrameSink {
     private final Counter frameAgeMs;
     private long dueNs = Long.MAX_VALUE;
 
-    Audiences(Env env, Mesh mesh, FanOut fanOut, Bundling bundling) {
+    Audiences(Env env, Mesh mesh, FanOut fanOut, Wards wards) {
         this.env = env;
         this.mesh = mesh;
         this.fanOut = fanOut;
-        this.bundling = bundling;
+        this.wards = wards;
         frameAgeMs = env.counters().get(Vitals.FRAME_AGE_GAUGE);
         feed = new CellFeed(env, mesh, this);
         rooms = env.counters().get("rooms");
@@ -62,7 +62,7 @@ final class Audiences implements FrameSink {
     Audience acquire(long room) {
         Audience audience = byRoom.get(room);
         if (audience == null) {
-            audience = new Audience(room, new LaneMerge(env.counters()), new Broadcast(fanOut, bundling, env.random()));
+            audience = new Audience(room, new LaneMerge(env.counters()), new Broadcast(fanOut, wards, env.random()));
             byRoom.put(room, audience);
             audience.index = all.size();
             all.add(audience);
@@ -87,14 +87,16 @@ final class Audiences implements FrameSink {
         return (audience != null && env.nowNs() - audience.fedNs < CellFeed.LONGEST_QUIET_NS) || feed.isAlive(room);
     }
 
-    /** False if this server carries rooms, and gets none of them. */
+    /** False if this server carries open rooms, and gets none of them. */
     boolean isAnyFeedAlive() {
+        boolean anyOpen = false;
         for (int i = 0; i < all.size(); i++) {
             if (isFeedAlive(all.get(i).room)) {
                 return true;
             }
+            anyOpen |= !all.get(i).ended;
         }
-        return all.isEmpty();
+        return !anyOpen;
     }
 
     /** Has the room looked at by the given time. */
@@ -132,7 +134,7 @@ final class Audiences implements FrameSink {
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
             audience.offer(frame, nowNs);
-            wake(audience, Math.min(audience.merge.dueNs(), audience.broadcast.soonestDueNs(nowNs)));
+            wake(audience, Math.min(audience.merge.dueNs(), nowNs + Broadcast.GRACE_NS));
         }
     }
 

@@ -12,6 +12,7 @@ final class Backlog {
     /** Its length is a power of two, and its buffers are used again. */
     private FrameBuffer[] ring = {new FrameBuffer()};
 
+    private long[] addedNs = new long[1];
     private long start;
     private long end;
     private Mark beforeFirst = Mark.NONE;
@@ -23,6 +24,7 @@ final class Backlog {
         if (end - start == ring.length) {
             grow();
         }
+        addedNs[(int) end & (ring.length - 1)] = nowNs;
         get(end++).set(frame);
         expire(nowNs);
     }
@@ -69,6 +71,19 @@ final class Backlog {
         return index;
     }
 
+    long addedNs(long index) {
+        return addedNs[(int) index & (ring.length - 1)];
+    }
+
+    /** The index of the first frame that came at or after a time. */
+    long firstSince(long timeNs) {
+        long index = end;
+        while (index > start && addedNs(index - 1) >= timeNs) {
+            index--;
+        }
+        return index;
+    }
+
     List<Frame> frames() {
         return LongStream.range(start, end)
                 .mapToObj(index -> get(index).toFrame())
@@ -77,9 +92,12 @@ final class Backlog {
 
     private void grow() {
         FrameBuffer[] longer = new FrameBuffer[2 * ring.length];
+        long[] longerNs = new long[longer.length];
         for (long index = start; index < start + longer.length; index++) {
+            longerNs[(int) index & (longer.length - 1)] = addedNs(index);
             longer[(int) index & (longer.length - 1)] = index < end ? get(index) : new FrameBuffer();
         }
         ring = longer;
+        addedNs = longerNs;
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
@@ -13,42 +14,18 @@ import java.util.Random;
 
 /**
  * Decides what a room's listeners are sent, and when. Every datagram promises when the next will come, and a beacon
- * keeps the promise if no frame does. So a listener can tell a silent speaker from a silent server within one frame.
+ * keeps the promise if no frame does. So a listener can tell a silent speaker from a silent server.
  */
 final class Broadcast {
-    private static final long USUAL_FRAME_NS = 20 * Timing.MS;
-    private static final long LONGEST_FRAME_NS = 120 * Timing.MS;
+    static final long USUAL_FRAME_NS = 20 * Timing.MS;
 
     /** How late a frame may come from upstream before a beacon goes in its place. */
-    private static final long GRACE_NS = 15 * Timing.MS;
+    static final long GRACE_NS = 15 * Timing.MS;
 
-    /** After this much silence, standbys send the next frame too. */
-    private static final long ONSET_AFTER_NS = 60 * Timing.MS;
-
-    /** After this much, beacons slow down. It is later, so that each standby is already on guard by then. */
-    private static final long LULL_AFTER_NS = ONSET_AFTER_NS + 40 * Timing.MS;
+    /** After this much silence, beacons slow down. */
+    private static final long LULL_AFTER_NS = 100 * Timing.MS;
 
     private static final long LULL_BEACON_NS = 200 * Timing.MS;
-    private static final long FEED_CHECK_NS = 4 * Timing.MS;
-
-    /** A feed that has just failed may be losing most of its datagrams, and would pass for a silent speaker. */
-    private static final long FEED_SUSPECT_NS = 300 * Timing.MS;
-
-    /**
-     * What a nearly full server adds to its promise. It outlasts the moment in which a lost neighbour's listeners arrive,
-     * or its own would ask for cover too.
-     */
-    private static final long TIGHT_MARGIN_NS = 20 * Timing.MS;
-
-    /** The margin ends here. With a near listener's slack and round trip, this makes a gap of 160 ms. */
-    private static final long TIGHT_PROMISE_NS = 115 * Timing.MS;
-
-    /** A server that is behind skips frames of this age if they overflow a datagram, and did in the last turn too. */
-    private static final long LATE_NS = 120 * Timing.MS;
-
-    /** The same in the first turn, since one stall is made up in the next. Near listeners can still play these. */
-    private static final long STALE_NS = 260 * Timing.MS;
-
     private static final int REPEATED_FRAMES = 6;
     private static final int FRAME_HEADER_BYTES = 32;
 
@@ -58,23 +35,21 @@ final class Broadcast {
     SpeakerState speaker = SpeakerState.UNKNOWN;
 
     private final FanOut fanOut;
-    private final Bundling bundling;
+    private final Pace pace;
+    private final Wards wards;
     private final Stagger stagger;
     private final List<Wave> waves = new ArrayList<>();
+    private final List<Wave> playing = new ArrayList<>();
     private long frameNs = USUAL_FRAME_NS;
+    private int frameBytes;
     private long frameDueNs;
     private long heldNs;
     private boolean feedAlive;
-    private boolean feedHeard;
 
-    /** Set by a tick, so that a server that wakes from a pause to a socket full of frames sees no silence in it. */
-    private boolean onGuard = true;
-
-    private long feedSuspectUntilNs;
-
-    Broadcast(FanOut fanOut, Bundling bundling, Random random) {
+    Broadcast(FanOut fanOut, Wards wards, Random random) {
         this.fanOut = fanOut;
-        this.bundling = bundling;
+        this.wards = wards;
+        pace = fanOut.pace;
         roomKey = Keys.random(random, Keys.BYTES);
         stagger = new Stagger(random);
     }
@@ -83,24 +58,22 @@ final class Broadcast {
         return feedAlive;
     }
 
-    /** Puts a seat in a wave of the given kind, and takes it out of any other. */
-    void place(RemoteSeat seat, Wave.Kind kind, long nowNs) {
-        if (seat.wave != null && seat.wave.kind == kind) {
+    /**
+     * Puts a seat in the right wave, and takes it out of any other.
+     *
+     * @param behind the server whose absence is to start it, or empty if it is to play now
+     */
+    void place(RemoteSeat seat, boolean repeats, String behind, long nowNs) {
+        Wave before = seat.wave;
+        if (before != null && before.isFor(repeats, behind)) {
             return;
         }
         remove(seat);
-        for (Wave wave : waves) {
-            if (wave.kind == kind && wave.seats.size() < Wave.CAPACITY) {
-                wave.add(seat);
-                return;
-            }
-        }
-        boolean plays = kind != Wave.Kind.STANDING_BY;
-        Wave wave = new Wave(this, kind);
-        wave.next = backlog.end();
-        wave.dueNs = plays ? nowNs + promiseNs(nowNs) : Long.MAX_VALUE;
+        Wave wave = waveWithRoom(repeats, behind, before != null && before.plays ? before.next : backlog.end(), nowNs);
         wave.add(seat);
-        waves.add(wave);
+        if (before != null && before.plays && wave.plays && before.next < Math.min(wave.next, backlog.end())) {
+            sendTo(seat, Math.max(before.next, backlog.start()), backlog.end(), nowNs);
+        }
     }
 
     void remove(RemoteSeat seat) {
@@ -109,34 +82,46 @@ final class Broadcast {
             wave.remove(seat);
             if (wave.seats.isEmpty()) {
                 waves.remove(wave);
+                playing.remove(wave);
+                wards.remove(wave);
             }
         }
     }
 
+    /** Has a wave that stands by play, from the frames that came at the given time. */
+    void start(Wave wave, long sinceNs, long nowNs) {
+        wave.plays = true;
+        wave.next = backlog.firstSince(sinceNs);
+        playing.add(wave);
+        fanOut.enqueue(wave, nowNs);
+    }
+
+    /** Ends that, except for those who have asked for cover meanwhile. */
+    void stop(Wave wave, long nowNs) {
+        List.copyOf(wave.seats).forEach(seat -> seat.keepPlayingIfAsked(nowNs));
+        wave.plays = false;
+        playing.remove(wave);
+    }
+
     void onFrame(FrameBuffer frame, long nowNs) {
-        boolean onset = onGuard;
-        onGuard = false;
-        frameNs = Math.clamp(frame.durationUs() * 1000L, USUAL_FRAME_NS, LONGEST_FRAME_NS);
+        frameNs = Math.max(frame.durationUs() * 1000L, USUAL_FRAME_NS);
         frameDueNs = nowNs + frameNs;
         feedAlive = true;
         speaker = SpeakerState.CONNECTED;
         backlog.add(frame, nowNs);
+        frameBytes += (frame.payloadBytes() + FRAME_HEADER_BYTES - frameBytes) / 4;
         int bundle = bundle();
-        boolean hasTime = fanOut.isUpToDate(nowNs);
-        for (int i = 0; i < waves.size(); i++) {
-            Wave wave = waves.get(i);
-            if (wave.kind == Wave.Kind.STANDING_BY) {
-                if (onset) {
-                    fanOut.enqueue(wave, nowNs);
-                }
-            } else if (backlog.end() - wave.next >= bundle) {
+        boolean hasTime = fanOut.longestWaitNs(nowNs) < USUAL_FRAME_NS;
+        for (int i = 0; i < playing.size(); i++) {
+            Wave wave = playing.get(i);
+            if (backlog.end() - wave.next >= bundle) {
                 fanOut.enqueue(wave, nowNs);
-            } else {
+            } else if (backlog.end() > wave.next) {
                 wave.dueNs = Math.min(wave.dueNs, nowNs + holdNs());
             }
         }
-        if (hasTime && bundle > 1) {
-            for (Wave early; (early = stagger.early(waves, backlog.end(), bundle)) != null; ) {
+        if (hasTime && bundle > 1 && !pace.sheds()) {
+            for (Wave early; (early = stagger.early(playing, backlog.end(), bundle)) != null; ) {
                 fanOut.enqueue(early, nowNs);
             }
         }
@@ -148,68 +133,57 @@ final class Broadcast {
     }
 
     /** Queues the waves whose promise falls due, and returns when to call again. */
-    long onTick(boolean isFeedHeard, long nowNs) {
-        feedSuspectUntilNs = feedHeard && !isFeedHeard ? nowNs + FEED_SUSPECT_NS : feedSuspectUntilNs;
-        feedHeard = isFeedHeard;
-        onGuard |= nowNs + FEED_CHECK_NS - frameDueNs >= ONSET_AFTER_NS;
-        boolean isFeedAlive = isFeedHeard && (nowNs >= feedSuspectUntilNs || nowNs < frameDueNs + GRACE_NS);
+    long onTick(boolean isFeedAlive, long nowNs) {
         boolean news = isFeedAlive != feedAlive;
         feedAlive = isFeedAlive;
         backlog.expire(nowNs);
         long dueNs = nowNs + promiseNs(nowNs);
-        for (int i = 0; i < waves.size(); i++) {
-            Wave wave = waves.get(i);
-            if (wave.dueNs <= nowNs || (news && wave.kind != Wave.Kind.STANDING_BY)) {
+        for (int i = 0; i < playing.size(); i++) {
+            Wave wave = playing.get(i);
+            if (wave.dueNs <= nowNs || news) {
                 fanOut.enqueue(wave, nowNs);
             } else {
                 dueNs = Math.min(dueNs, wave.dueNs);
             }
         }
-        // When speech breaks off, listeners must hear at once whether it was the speaker or the feed that stopped.
-        return isLull(nowNs) ? dueNs : Math.min(dueNs, Math.max(frameDueNs + GRACE_NS, nowNs + FEED_CHECK_NS));
-    }
-
-    /** The latest time for the next {@link #onTick}, after a frame or a new seat. */
-    long soonestDueNs(long nowNs) {
-        return nowNs + GRACE_NS;
+        return dueNs;
     }
 
     /** Sends a queued wave its frames, or a beacon. */
     void send(Wave wave, long nowNs) {
-        if (wave.seats.isEmpty()) {
+        if (wave.seats.isEmpty() || !wave.plays) {
             return;
         }
         backlog.expire(nowNs);
         long end = backlog.end();
-        if (wave.kind == Wave.Kind.STANDING_BY) {
-            long newest = Math.max(backlog.start(), end - 1);
-            writeHead(0, newest, true, nowNs);
-            send(wave, newest, end);
-            return;
-        }
         long promiseNs = promiseNs(nowNs);
         wave.dueNs = nowNs + promiseNs;
-        long from = Math.max(wave.next, backlog.start());
-        boolean chained = true;
-        long staleBeforeNs = nowNs - (wave.overflowed ? LATE_NS : STALE_NS);
-        boolean late = from < end && backlog.get(from).captureNs() < staleBeforeNs && fanOut.isBehind(nowNs);
-        int leftOut = fanOut.congestion.framesToLeaveOut(nowNs);
-        if (late || (leftOut > 0 && from < end)) {
-            // One datagram is all there is time or room for, and the newest frames can still be played.
-            long kept = late ? firstWorthSending(from, end, staleBeforeNs) : Math.min(end - 1, from + leftOut);
-            chained = kept == from;
-            (late ? fanOut.skipped : fanOut.thinned).add((kept - from) * wave.seats.size());
-            from = kept;
-        } else if (wave.kind == Wave.Kind.REPEATING && !isLull(nowNs)) {
+        long owed = Math.clamp(wave.next, backlog.start(), end);
+        long from = owed;
+        if (pace.sheds()) {
+            from = Math.max(owed, end - pace.kept());
+        } else if (wave.repeats && !isLull(nowNs) && !pace.isBusy() && !wave.skips) {
             from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
         }
         // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
-        writeHead(promiseNs, from, chained, nowNs);
-        wave.next = send(wave, from, end);
-        wave.overflowed = wave.next < end;
-        if (wave.overflowed) {
-            fanOut.enqueue(wave, nowNs);
+        writeHead(promiseNs, from, from <= owed && !wave.skips, nowNs);
+        long next = fanOut.send(fanOut.all(wave), wave.seats.size(), roomKey, backlog, from, end);
+        if (next > from) {
+            advance(wave, next, from - owed, next - from);
         }
+        if (wave.next < end) {
+            fanOut.enqueue(wave, Math.max(wave.queuedNs, backlog.addedNs(wave.next)));
+        }
+    }
+
+    /** Moves a wave past what it was sent, and past the frames that are shed after a whole run. */
+    private void advance(Wave wave, long next, long skipped, long sent) {
+        wave.run = pace.sheds() ? wave.run + (int) sent : 0;
+        int shed = wave.run >= pace.kept() ? pace.cycle() - pace.kept() : 0;
+        wave.skips = shed > 0;
+        wave.run = wave.skips ? 0 : wave.run;
+        wave.next = next + shed;
+        (pace.isCongested() ? fanOut.thinned : fanOut.skipped).add((Math.max(0, skipped) + shed) * wave.seats.size());
     }
 
     /**
@@ -219,10 +193,14 @@ final class Broadcast {
      */
     int catchUp(RemoteSeat seat, Mark after, Mark upTo, long nowNs) {
         backlog.expire(nowNs);
-        Wave wave = seat.wave;
-        long promiseNs = wave == null || wave.kind == Wave.Kind.STANDING_BY ? 0 : Math.max(1, wave.dueNs - nowNs);
         long to = backlog.after(upTo);
-        long next = after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after));
+        return sendTo(seat, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, nowNs);
+    }
+
+    private int sendTo(RemoteSeat seat, long from, long to, long nowNs) {
+        Wave wave = seat.wave;
+        long promiseNs = wave == null || !wave.plays ? 0 : Math.max(1, wave.dueNs - nowNs);
+        long next = from;
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
@@ -233,34 +211,34 @@ final class Broadcast {
         return datagrams;
     }
 
-    Mark newest() {
-        return backlog.before(backlog.end());
-    }
-
-    private long send(Wave wave, long from, long to) {
-        return fanOut.send(fanOut.all(wave), wave.seats.size(), roomKey, backlog, from, to);
+    private Wave waveWithRoom(boolean repeats, String behind, long next, long nowNs) {
+        for (Wave wave : waves) {
+            if (wave.seats.size() < Wave.CAPACITY && wave.isFor(repeats, behind)) {
+                return wave;
+            }
+        }
+        Wave wave = new Wave(this, repeats, behind);
+        wave.next = next;
+        wave.dueNs = nowNs + promiseNs(nowNs);
+        waves.add(wave);
+        if (wave.standsBy()) {
+            wards.add(wave);
+        }
+        if (wave.plays) {
+            playing.add(wave);
+        }
+        return wave;
     }
 
     /** If the frames from {@code from} on are chained, a listener waits for the one before them. */
     private void writeHead(long promiseNs, long from, boolean chained, long nowNs) {
         AudioHead.write(
                 fanOut.startBody(),
-                feedAlive,
-                speaker,
-                fanOut.isBusy(nowNs),
-                promiseNs == 0 ? 0 : ms(Math.max(promiseNs + fanOut.lagNs(nowNs), leastPromiseNs())),
+                AudioHead.flags(feedAlive, speaker, pace.isBusy(), pace.isTight(), isLull(nowNs)),
+                promiseNs == 0 ? 0 : ms(promiseNs + pace.lagNs()),
                 ms(holdNs()),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
-    }
-
-    /** Skips only frames that are stale and do not fit. What then overflows goes with the wave's next turn. */
-    private long firstWorthSending(long from, long to, long staleBeforeNs) {
-        long first = firstThatFits(from, to);
-        while (first > from && backlog.get(first - 1).captureNs() >= staleBeforeNs) {
-            first--;
-        }
-        return first;
     }
 
     /** The first of the frames up to {@code to} that fit one datagram together. The last one always does. */
@@ -275,9 +253,11 @@ final class Broadcast {
         return from;
     }
 
+    /** How many frames to wait for. Long ones are held no longer than usual ones, and large ones only while they fit. */
     private int bundle() {
-        long longestNs = Math.max(Bundling.MAX_FRAMES, bundling.frames()) * USUAL_FRAME_NS;
-        return Math.clamp(longestNs / frameNs, 1, bundling.frames());
+        long longestNs = Math.max(Pace.USUAL_FRAMES, pace.kept()) * USUAL_FRAME_NS;
+        long most = Math.min(longestNs / frameNs, AudioCipher.MAX_BODY_BYTES / Math.max(1, frameBytes));
+        return Math.clamp(most, 1, pace.kept());
     }
 
     private long holdNs() {
@@ -285,12 +265,7 @@ final class Broadcast {
     }
 
     private long promiseNs(long nowNs) {
-        return isLull(nowNs) ? LULL_BEACON_NS : bundle() * frameNs + GRACE_NS;
-    }
-
-    private long leastPromiseNs() {
-        long tightNs = Math.min(TIGHT_PROMISE_NS, bundling.frames() * USUAL_FRAME_NS + GRACE_NS + TIGHT_MARGIN_NS);
-        return bundling.isTight() && bundling.frames() >= Bundling.MAX_FRAMES ? tightNs : 0;
+        return isLull(nowNs) ? LULL_BEACON_NS : (bundle() + pace.cycle() - pace.kept()) * frameNs + GRACE_NS;
     }
 
     private boolean isLull(long nowNs) {

@@ -1,7 +1,8 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.roster.Standbys;
@@ -42,23 +43,19 @@ final class RemoteListeners implements Guests {
     /** Long enough to read a full socket buffer. */
     private static final long BACKLOG_NS = 150 * Timing.MS;
 
-    /** About 2% of a core, which is ample for answers that were lost. */
-    private static final long COVER_AGAIN_NS = Timing.SECOND / 2000;
-
-    private static final int COVERS_AGAIN_AT_ONCE = 200;
-
     final Env env;
     final Seats seats;
-    final FanOut fanOut;
+    final Pace pace;
+    final Panel panel;
     final Standbys standbys;
     final AddressChecks addressChecks;
 
+    private final Catalog catalog;
     private final Admission admission;
     private final Door door;
     private final Long2ObjectMap<RemoteSeat> bySession = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Farewell> farewells = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
-    private final Allowance coversAgain = new Allowance(COVER_AGAIN_NS, COVERS_AGAIN_AT_ONCE * COVER_AGAIN_NS);
     private long steppedNs;
     private long backlogUntilNs;
 
@@ -76,11 +73,19 @@ final class RemoteListeners implements Guests {
     }
 
     RemoteListeners(
-            NodeContext context, Admission admission, Seats seats, FanOut fanOut, Standbys standbys, Door door) {
+            NodeContext context,
+            Catalog catalog,
+            Admission admission,
+            Seats seats,
+            Pace pace,
+            Standbys standbys,
+            Door door) {
         this.env = context.env();
+        this.catalog = catalog;
         this.admission = admission;
         this.seats = seats;
-        this.fanOut = fanOut;
+        this.pace = pace;
+        panel = new Panel(env.random());
         this.standbys = standbys;
         this.door = door;
         addressChecks = new AddressChecks(env.random());
@@ -109,8 +114,11 @@ final class RemoteListeners implements Guests {
             if (env.nowNs() - hello.offeredNs() > SLOW_HELLO_NS) {
                 send(hello.session(), new Reply.Pending());
             }
-        } else if (admission.standBy(seats.renewals.read(hello.ticket()), application) instanceof RemoteSeat seat) {
-            seat.onStandingBy();
+        } else {
+            String behind = hello.body().length == 0 ? RemoteSeat.NOBODY : new Reader(hello.body()).text();
+            if (admission.standBy(seats.renewals.read(hello.ticket()), application) instanceof RemoteSeat seat) {
+                seat.onStandingBy(behind);
+            }
         }
     }
 
@@ -152,9 +160,10 @@ final class RemoteListeners implements Guests {
         return nowNs - steppedNs > STALL_NS || nowNs < backlogUntilNs;
     }
 
-    /** A crowd repeats its requests when a full server is slow to answer, and answering those would keep it slow. */
-    boolean mayCoverAgain(long nowNs) {
-        return !fanOut.bundling.isTight() || coversAgain.trySpend(nowNs);
+    /** The catalog's copy of a node's name, which thousands of seats can share. */
+    String nameOf(String node, String ifUnknown) {
+        Node known = catalog.node(node);
+        return known == null ? ifUnknown : known.name();
     }
 
     void step(long nowNs) {

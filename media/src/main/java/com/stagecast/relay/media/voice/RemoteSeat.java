@@ -20,14 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class RemoteSeat extends Seat {
     private static final long LEASE_NS = Request.LEASE_MS * Timing.MS;
 
+    private static final long COVER_NS = Request.COVER_MS * Timing.MS;
+
+    /** More than jitter, and than a request waits in a busy socket. */
+    private static final long STALE_COVER_NS = 150 * Timing.MS;
+
     /** In a rush many give up on a join before its welcome arrives, and audio to those only lengthens the rush. */
     private static final long FIRST_LEASE_NS = 2500 * Timing.MS;
 
     /** A listener may have the server read or send 100 datagrams a second, and a second's worth at once. */
     private static final Allowance.Rate ALLOWANCE = new Allowance.Rate(10 * Timing.MS, Timing.SECOND);
 
-    /** Requests for cover that come closer together than this get one answer. */
-    private static final long SAME_COVER_NS = 20 * Timing.MS;
+    /** Stands for the server of a listener who has none. No node has this name, so it is never absent. */
+    static final String NOBODY = "?";
 
     final Session session;
     final long tagHigh;
@@ -44,9 +49,9 @@ final class RemoteSeat extends Seat {
     private long spentUntilNs;
     private long leaseEndNs;
     private long coverEndNs;
-    private int missed;
-    private long missedAtNs;
-    private long queueReportedNs;
+    private long pingOffsetNs; // from the listener's clock to the arrival of its last ping
+    private String behind = NOBODY;
+    private boolean drawnForPanel;
     private boolean wantsRepeats;
 
     /** When the hello came, and what a repeat of it is told. */
@@ -73,8 +78,22 @@ final class RemoteSeat extends Seat {
         catchUp(Mark.NONE, Mark.LAST, nowNs);
     }
 
-    void onStandingBy() {
-        welcome(null, null, server.env.nowNs());
+    /** Takes the name of the listener's server. Without one, or if that is absent, the listener is covered at once. */
+    void onStandingBy(String itsServer) {
+        long nowNs = server.env.nowNs();
+        behind = server.nameOf(itsServer, NOBODY);
+        coverEndNs = itsServer.isEmpty() ? nowNs + COVER_NS : 0;
+        welcome(null, null, nowNs);
+        if (plays()) {
+            catchUp(Mark.FIRST, Mark.LAST, nowNs);
+        }
+    }
+
+    /** Its wave is about to stop. */
+    void keepPlayingIfAsked(long nowNs) {
+        if (nowNs < coverEndNs) {
+            place("", nowNs);
+        }
     }
 
     void onHelloAgain(long nowNs) {
@@ -102,7 +121,7 @@ final class RemoteSeat extends Seat {
         } else if (server.isReadingBacklog(nowNs)) {
             server.env.counters().dropped("waited_out_a_stall").increment();
         } else if (!from.equals(session.peer())) {
-            onNewAddress(from, request);
+            onNewAddress(from, request, nowNs);
         } else {
             switch (request) {
                 case Request.Ping ping -> onPing(ping, nowNs);
@@ -122,6 +141,7 @@ final class RemoteSeat extends Seat {
     @Override
     void onClosed(@Nullable Reason reason) {
         audience.broadcast.remove(this);
+        server.panel.remove(this);
         server.forget(session, reason);
     }
 
@@ -138,6 +158,7 @@ final class RemoteSeat extends Seat {
         } else if (state() == State.STANDING_BY) {
             place(nowNs);
         } else {
+            drawnForPanel |= server.panel.draws(seats().count(State.SEATED));
             Reply.Standby advice = advice(server.standbys.replace(claim(), ""));
             if (advice != null) {
                 server.send(session, advice);
@@ -155,10 +176,11 @@ final class RemoteSeat extends Seat {
     }
 
     private void onPing(Request.Ping ping, long nowNs) {
-        onQueueReport(ping.queuedMs(), nowNs);
         greeting = null;
+        pingOffsetNs = nowNs - ping.askedNs();
         leaseEndNs = nowNs + LEASE_NS;
         wantsRepeats = ping.wantsRepeats();
+        behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
         boolean takesOver = ping.wantsSeat() && state() == State.STANDING_BY;
         if (takesOver) {
             seats().takeOver(this);
@@ -168,60 +190,43 @@ final class RemoteSeat extends Seat {
         if (takesOver) {
             advice = advice(server.standbys.replace(claim(), ping.avoid()));
         } else if (state() == State.SEATED) {
-            onLossReport(ping.missed(), nowNs);
-            advice = advice(server.standbys.onPing(claim(), ping.standby(), ping.avoid(), nowNs));
+            advice = advice(server.standbys.onPing(claim(), ping.other(), ping.avoid(), nowNs));
             if (advice == null && server.standbys.shouldMove(claim())) {
                 askToMove(false);
             }
         }
-        Mark newest = server.fanOut.isBusy(nowNs) ? Mark.NONE : audience.broadcast.newest();
-        server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, newest, advice));
+        boolean onPanel = state() == State.SEATED && server.panel.onReport(this, drawnForPanel, ping.strainMs());
+        drawnForPanel = false;
+        server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
     }
 
+    /** A request that a stalled link has held back is followed by its server's audio, which was held back too. */
     private void onCover(Request.Cover cover, long nowNs) {
-        long coverNs = Request.COVER_MS * Timing.MS;
-        boolean plays = wave != null && wave.kind != Wave.Kind.STANDING_BY;
-        if (!plays && !server.fanOut.congestion.mayCover(nowNs)) {
-            // A second stream for everybody would keep a full network full, and an answer would bring the next request.
-            server.env.counters().dropped("cover_while_congested").increment();
-        } else if (nowNs - (coverEndNs - coverNs) >= SAME_COVER_NS) {
-            if (!plays) {
-                server.fanOut.bundling.onCover(nowNs);
-            }
-            coverEndNs = nowNs + coverNs;
+        if (pingOffsetNs != 0 && cover.askedNs() != 0 && nowNs - cover.askedNs() - pingOffsetNs > STALE_COVER_NS) {
+            server.env.counters().dropped("stale_cover").increment();
+        } else {
+            cover(cover.after(), nowNs);
+        }
+    }
+
+    /** To a listener who is already being played to, it is only a renewal, so a crowd that asks costs little. */
+    private void cover(Mark after, long nowNs) {
+        if (plays()) {
+            coverEndNs = nowNs + COVER_NS;
+        } else if (server.pace.isBusy()) {
+            // The cell would have noticed a death. Overload explains the listener's doubt, and a second stream would
+            // make it worse.
+            server.env.counters().dropped("cover_while_busy").increment();
+        } else {
+            coverEndNs = nowNs + COVER_NS;
             place(nowNs);
-            if (!plays || server.mayCoverAgain(nowNs)) {
-                catchUp(cover.after(), Mark.LAST, nowNs);
-                server.env.counters().get("covers_total").increment();
-            } else {
-                server.env.counters().dropped("cover_answered_before").increment();
-            }
-        }
-    }
-
-    private void onQueueReport(int queuedMs, long nowNs) {
-        if (nowNs - queueReportedNs >= QueuePoll.REPORT_NS) {
-            queueReportedNs = greeting == null ? nowNs : 0; // the first ping is not part of the rhythm
-            if (state() == State.SEATED) {
-                server.fanOut.congestion.onQueueReport(queuedMs, nowNs);
-            }
-        }
-    }
-
-    private void onLossReport(int missedInAll, long nowNs) {
-        long most =
-                Math.min(nowNs - missedAtNs, Congestion.MISSED_FOR_NS) * Congestion.MISSED_PER_SECOND / Timing.SECOND;
-        long fresh = Math.clamp((long) missedInAll - missed, 0, most);
-        if (fresh > 0) {
-            missed = missedInAll;
-            missedAtNs = nowNs;
-            server.fanOut.congestion.onMissed(fresh, nowNs);
+            catchUp(after, Mark.LAST, nowNs);
+            server.env.counters().get("covers_total").increment();
         }
     }
 
     private void onResend(Request.Resend resend, long nowNs) {
-        onLossReport(resend.missed(), nowNs);
-        if (server.fanOut.isBusy(nowNs)) {
+        if (server.pace.isBusy()) {
             server.env.counters().dropped("resend_while_busy").increment();
         } else {
             server.env.counters().get("resends_total").increment();
@@ -230,13 +235,21 @@ final class RemoteSeat extends Seat {
     }
 
     /** Nothing but a challenge goes to an address until it has answered one, however authentic the request. */
-    private void onNewAddress(Address from, Request request) {
+    private void onNewAddress(Address from, Request request, long nowNs) {
         if (server.addressChecks.prove(session.id(), from, request)) {
             session.moveTo(from);
             if (wave != null) {
                 wave.refresh(this);
             }
             server.env.counters().get("address_changes_total").increment();
+            Mark after = ((Request.Proof) request).after();
+            if (!after.equals(Mark.NONE)) {
+                if (plays()) {
+                    catchUp(after, Mark.LAST, nowNs);
+                } else {
+                    cover(after, nowNs);
+                }
+            }
         } else {
             server.sendTo(session, from, server.addressChecks.challenge(session.id(), from));
         }
@@ -246,11 +259,18 @@ final class RemoteSeat extends Seat {
         spentUntilNs += ALLOWANCE.costNs() * audience.broadcast.catchUp(this, after, upTo, nowNs);
     }
 
+    private boolean plays() {
+        return wave != null && wave.plays;
+    }
+
     private void place(long nowNs) {
+        boolean playsUnasked = wave != null && wave.plays && wave.standsBy();
+        place(state() == State.SEATED || (nowNs < coverEndNs && !playsUnasked) ? "" : behind, nowNs);
+    }
+
+    private void place(String waitingFor, long nowNs) {
         Wave before = wave;
-        Wave.Kind playing = wantsRepeats ? Wave.Kind.REPEATING : Wave.Kind.PLAYING;
-        audience.broadcast.place(
-                this, state() == State.SEATED || nowNs < coverEndNs ? playing : Wave.Kind.STANDING_BY, nowNs);
+        audience.broadcast.place(this, wantsRepeats, waitingFor, nowNs);
         if (wave != null) {
             wave.recount(this);
         }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * longest take it. So waves that a stall has bunched together come apart again, in time that was free.
  */
 final class Stagger {
-    /** Every size of bundle divides this. */
+    /** Every size of bundle up to six divides this. */
     private static final int OFFSETS = 60;
 
     /** Keeps rooms of one wave from all sending on the same frame. */
@@ -26,18 +26,15 @@ final class Stagger {
      */
     @Nullable
     Wave early(List<Wave> waves, long end, int bundle) {
-        int playing = 0;
+        int playing = waves.size();
         int queued = 0;
         Wave fullest = null;
-        for (int i = 0; i < waves.size(); i++) {
+        for (int i = 0; i < playing; i++) {
             Wave wave = waves.get(i);
-            if (wave.kind != Wave.Kind.STANDING_BY) {
-                playing++;
-                if (wave.queued) {
-                    queued++;
-                } else if (fullest == null || wave.next < fullest.next) {
-                    fullest = wave;
-                }
+            if (wave.queued) {
+                queued++;
+            } else if (fullest == null || wave.next < fullest.next) {
+                fullest = wave;
             }
         }
         long turn = (end + offset) % bundle;

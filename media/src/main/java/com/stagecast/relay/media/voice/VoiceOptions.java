@@ -6,7 +6,7 @@ package com.stagecast.relay.media.voice;
  * @param framesPerDatagram 1 to 6, for a benchmark or a network with a known limit, or 0 to bundle by load
  */
 public record VoiceOptions(int framesPerDatagram) {
-    public static final int MOST_FRAMES = Ceiling.MOST_FRAMES;
+    public static final int MOST_FRAMES = Pace.MOST_FRAMES;
     public static final VoiceOptions DEFAULT = new VoiceOptions(0);
 
     public VoiceOptions {

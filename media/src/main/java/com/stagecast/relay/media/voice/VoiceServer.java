@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
+import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
@@ -20,7 +21,8 @@ public final class VoiceServer implements Machine {
     private final Env env;
     private final Mesh mesh;
     private final Roster roster;
-    private final Bundling bundling;
+    private final Absences absences;
+    private final Pace pace;
     private final FanOut fanOut;
     private final Audiences audiences;
     private final Seats seats;
@@ -38,14 +40,16 @@ public final class VoiceServer implements Machine {
         env = context.env();
         mesh = new Mesh(context, Role.VOICE);
         roster = new Roster(context, mesh);
-        bundling = new Bundling(env, options);
-        fanOut = new FanOut(env, bundling);
-        audiences = new Audiences(env, mesh, fanOut, bundling);
+        absences = new Absences(env, mesh, context.self().name());
+        roster.standbys().setSuspects(absences::isGone);
+        pace = new Pace(env.counters(), options);
+        fanOut = new FanOut(env, pace);
+        audiences = new Audiences(env, mesh, fanOut, new Wards(env, absences));
         Rules rules = new Rules(mesh.catalog(), context.self());
         seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences));
-        admission = new Admission(context, mesh.catalog(), roster, rules, seats, fanOut);
+        admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace);
         door = new Door(context, mesh, roster.peers());
-        remote = new RemoteListeners(context, admission, seats, fanOut, roster.standbys(), door);
+        remote = new RemoteListeners(context, mesh.catalog(), admission, seats, pace, roster.standbys(), door);
         local = new LocalListeners(env, admission, seats);
         mesh.serve(remote);
         mesh.feed().watch(seats::onChange);
@@ -61,6 +65,10 @@ public final class VoiceServer implements Machine {
 
     public Standbys standbys() {
         return roster.standbys();
+    }
+
+    public Absences absences() {
+        return absences;
     }
 
     public Door door() {
@@ -85,16 +93,28 @@ public final class VoiceServer implements Machine {
         long nowNs = env.nowNs();
         if (nowNs >= stepAtNs) {
             stepAtNs = nowNs + Seats.STEP_NS;
-            bundling.adapt(nowNs);
-            admission.step(nowNs);
-            seats.step(nowNs);
-            seats.renewals.step(nowNs);
-            remote.step(nowNs);
-            roster.setFeedAlive(audiences.isAnyFeedAlive());
-            roster.peers().setRoom(fanOut.congestion.isQueued(nowNs) ? 1 : Integer.MAX_VALUE, bundling.isTight());
+            step(nowNs);
         }
+        absences.onTick(nowNs);
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
+        boolean hasMore = fanOut.sendSlice(seats.count(Seat.State.SEATED));
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
-        return fanOut.sendSlice() ? nowNs : seats.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
+        return hasMore ? nowNs : seats.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
+    }
+
+    private void step(long nowNs) {
+        int seated = seats.count(Seat.State.SEATED);
+        double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
+        pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
+        pace.adapt(env.load(), remote.panel.sharedNs(), growth, nowNs);
+        admission.step(nowNs);
+        seats.step(nowNs);
+        seats.renewals.step(nowNs);
+        remote.step(nowNs);
+        boolean fed = audiences.isAnyFeedAlive();
+        roster.setFeedAlive(fed);
+        roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested());
+        boolean hasListeners = seated + seats.count(Seat.State.STANDING_BY) > 0;
+        absences.state(hasListeners, fed, pace.lagNs(), pace.cycle() * Broadcast.USUAL_FRAME_NS + Broadcast.GRACE_NS);
     }
 }

@@ -5,29 +5,40 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Listeners of one room who are sent the same body, one after another. A wave is the unit of encryption and of
- * staggering, and what a server that is on time sends between two looks at its socket.
+ * Listeners of one room who are sent the same body, one after another. A wave is the unit of encryption, of staggering
+ * and of failover, and what a server that is on time sends between two looks at its socket.
  */
 final class Wave {
     /** Under a millisecond of sending. */
     static final int CAPACITY = 128;
 
     final Broadcast broadcast;
-    final Kind kind;
+
+    /** Whether each datagram repeats the frames before it. */
+    final boolean repeats;
+
+    /** The server that its listeners sit on, if this one only stands by for them. Otherwise empty. */
+    final String behind;
 
     final List<RemoteSeat> seats = new ArrayList<>();
 
     /** In the order of the seats. Standbys are sent to too seldom to be worth a copy. */
     final @Nullable Recipients recipients;
 
+    /** Whether it gets every frame, and beacons between. One that stands by does so only while its server is absent. */
+    boolean plays = true;
+
     /** The index in the backlog of the first frame that it has not been sent. */
     long next;
 
+    /** While frames are shed: how many it has been sent since the last were left out. */
+    int run;
+
+    /** Whether frames were left out just before {@link #next}, which may then lie ahead of the backlog. */
+    boolean skips;
+
     /** When it must be sent something, as its listeners were promised. */
     long dueNs;
-
-    /** Whether its last datagram had no room for all its frames. */
-    boolean overflowed;
 
     /** How many of the seats are standbys, kept here so that sending reads no seat. */
     int standbys;
@@ -35,19 +46,19 @@ final class Wave {
     boolean queued;
     long queuedNs;
 
-    enum Kind {
-        /** Gets every frame, and beacons between. */
-        PLAYING,
-        /** The same, and each datagram repeats the frames before it. */
-        REPEATING,
-        /** Gets only the first frame after a silence, which shows a listener that its own server missed it. */
-        STANDING_BY
+    Wave(Broadcast broadcast, boolean repeats, String behind) {
+        this.broadcast = broadcast;
+        this.repeats = repeats;
+        this.behind = behind;
+        recipients = standsBy() ? null : new Recipients();
     }
 
-    Wave(Broadcast broadcast, Kind kind) {
-        this.broadcast = broadcast;
-        this.kind = kind;
-        recipients = kind == Kind.STANDING_BY ? null : new Recipients();
+    boolean standsBy() {
+        return !behind.isEmpty();
+    }
+
+    boolean isFor(boolean wantsRepeats, String server) {
+        return repeats == wantsRepeats && behind.equals(server);
     }
 
     void add(RemoteSeat seat) {

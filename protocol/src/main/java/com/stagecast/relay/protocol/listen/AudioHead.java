@@ -9,36 +9,47 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param feedAlive whether the server would get a frame if one were spoken
  * @param speaker what the server knows of the speaker
  * @param busy whether the server has no time to spare, so that a listener should do without it if it can
+ * @param tight whether the server is nearly full, so that what can wait should be spread out
+ * @param lull whether nobody has spoken for a while, so that only slow beacons come
  * @param nextMs the server sends again within this time; 0 from a standby that promises nothing
  * @param holdMs how long the server may keep a frame back, to bundle it
  * @param previous the server's last frame before these, or {@link Mark#NONE} if that is not worth waiting for. A hole
  *     from upstream does not show here, so nobody asks for a frame that the server never had.
  */
-public record AudioHead(boolean feedAlive, SpeakerState speaker, boolean busy, int nextMs, int holdMs, Mark previous) {
+public record AudioHead(
+        boolean feedAlive,
+        SpeakerState speaker,
+        boolean busy,
+        boolean tight,
+        boolean lull,
+        int nextMs,
+        int holdMs,
+        Mark previous) {
     private static final int FEED_ALIVE = 1;
     private static final int BUSY = 2;
     private static final int SPEAKER_SHIFT = 2;
+    private static final int LULL = 16;
+    private static final int TIGHT = 32;
     private static final SpeakerState[] SPEAKER_STATES = SpeakerState.values();
 
     /** No server is waited for longer than this, whatever it says. */
     private static final int MOST_MS = 400;
 
     public void write(Writer out) {
-        write(out, feedAlive, speaker, busy, nextMs, holdMs, previous.grant(), previous.sequence());
+        write(out, flags(feedAlive, speaker, busy, tight, lull), nextMs, holdMs, previous.grant(), previous.sequence());
+    }
+
+    public static int flags(boolean feedAlive, SpeakerState speaker, boolean busy, boolean tight, boolean lull) {
+        return (feedAlive ? FEED_ALIVE : 0)
+                | (busy ? BUSY : 0)
+                | (speaker.ordinal() << SPEAKER_SHIFT)
+                | (tight ? TIGHT : 0)
+                | (lull ? LULL : 0);
     }
 
     /** Writes a head without making one. */
-    public static void write(
-            Writer out,
-            boolean feedAlive,
-            SpeakerState speaker,
-            boolean busy,
-            int nextMs,
-            int holdMs,
-            long grant,
-            long sequence) {
-        out.u8((feedAlive ? FEED_ALIVE : 0) | (busy ? BUSY : 0) | (speaker.ordinal() << SPEAKER_SHIFT));
-        out.varint(nextMs).varint(holdMs);
+    public static void write(Writer out, int flags, int nextMs, int holdMs, long grant, long sequence) {
+        out.u8(flags).varint(nextMs).varint(holdMs);
         out.varint(grant).varint(sequence);
     }
 
@@ -46,7 +57,14 @@ public record AudioHead(boolean feedAlive, SpeakerState speaker, boolean busy, i
         int flags = in.u8();
         SpeakerState speaker = SPEAKER_STATES[(flags >> SPEAKER_SHIFT) & 3];
         return new AudioHead(
-                (flags & FEED_ALIVE) != 0, speaker, (flags & BUSY) != 0, readMs(in), readMs(in), Mark.read(in));
+                (flags & FEED_ALIVE) != 0,
+                speaker,
+                (flags & BUSY) != 0,
+                (flags & TIGHT) != 0,
+                (flags & LULL) != 0,
+                readMs(in),
+                readMs(in),
+                Mark.read(in));
     }
 
     private static int readMs(Reader in) {

@@ -9,6 +9,9 @@ public record Mark(long grant, long sequence) {
     /** Before every frame, since no grant is 0. */
     public static final Mark NONE = new Mark(0, 0);
 
+    /** Before every frame too, for a request that wants them all: {@link #NONE} asks for none. */
+    public static final Mark FIRST = new Mark(0, 1);
+
     /** After every frame. */
     public static final Mark LAST = new Mark(Long.MAX_VALUE, Long.MAX_VALUE);
 

@@ -38,17 +38,17 @@ public sealed interface Reply {
     /**
      * Answers a ping.
      *
-     * @param newest the last frame that the server has, or {@link Mark#NONE} if that is too old or the server is busy
+     * @param onPanel whether the listener is to report each change of its strain at once
      * @param standby null unless the listener needs another
      */
     record Pong(
             long askedNs,
             long serverUs,
-            Mark newest,
+            boolean onPanel,
             @Nullable Standby standby) implements Reply {
         @Override
         public Writer write(Writer out) {
-            return writeOptional(newest.write(out.u8(2).varint(askedNs).varint(serverUs)), standby);
+            return writeOptional(out.u8(2).varint(askedNs).varint(serverUs).bool(onPanel), standby);
         }
     }
 
@@ -114,7 +114,7 @@ public sealed interface Reply {
                         AudioKeys.read(in),
                         in.bool() ? new Joined(in.varint(), in.bytes(), Ticket.read(in)) : null,
                         readOptional(in));
-            case 2 -> new Pong(in.varint(), in.varint(), Mark.read(in), readOptional(in));
+            case 2 -> new Pong(in.varint(), in.varint(), in.bool(), readOptional(in));
             case 3 -> new Standby(in.text(), in.address());
             case 4 -> new Move(in.bool());
             case 5 -> new Challenge(in.u64());

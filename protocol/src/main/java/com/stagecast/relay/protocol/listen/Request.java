@@ -12,25 +12,21 @@ public sealed interface Request {
     /** How long a standby plays after a {@link Cover}. */
     int COVER_MS = 1000;
 
+    /** The most that a listener reports in a {@link Ping} for loss without a queue. */
+    int MOST_STRAIN_FROM_LOSS_MS = 70;
+
     /**
      * Renews the lease, asks the time, and states what the listener wants of this server.
      *
      * @param askedNs the listener's clock, which the server only echoes
      * @param wantsSeat whether this is to be its server, rather than its standby
      * @param wantsRepeats whether each datagram should also carry the frames before it
-     * @param standby the name of its standby, or empty if it needs one
+     * @param other the name of its other server: to its server the standby, and to its standby the server. Empty for none
      * @param avoid the name of a server that has just failed it, or empty
-     * @param queuedMs how much longer than the quickest its last audio took
-     * @param missed as in {@link Resend}; a client may leave out both this and {@code queuedMs}
+     * @param strainMs how much longer than the quickest its last audio took, or as much for the share that was lost;
+     *     a client may leave it out
      */
-    record Ping(
-            long askedNs,
-            boolean wantsSeat,
-            boolean wantsRepeats,
-            String standby,
-            String avoid,
-            int queuedMs,
-            int missed)
+    record Ping(long askedNs, boolean wantsSeat, boolean wantsRepeats, String other, String avoid, int strainMs)
             implements Request {
         @Override
         public Writer write(Writer out) {
@@ -38,30 +34,29 @@ public sealed interface Request {
                     .varint(askedNs)
                     .bool(wantsSeat)
                     .bool(wantsRepeats)
-                    .text(standby)
+                    .text(other)
                     .text(avoid)
-                    .varint(queuedMs)
-                    .varint(missed);
+                    .varint(strainMs);
+        }
+    }
+
+    /** Asks for the frames after one mark, up to and with another. */
+    record Resend(Mark after, Mark upTo) implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return upTo.write(after.write(out.u8(2)));
         }
     }
 
     /**
-     * Asks for the frames after one mark, up to and with another.
+     * Asks a standby for the frames after a mark, and to play on for {@link #COVER_MS}. No seat moves.
      *
-     * @param missed how many of the frames that this session was sent never came, in all
+     * @param askedNs the same clock as in a {@link Ping}, or 0 if the request is never to be taken for stale
      */
-    record Resend(Mark after, Mark upTo, int missed) implements Request {
+    record Cover(Mark after, long askedNs) implements Request {
         @Override
         public Writer write(Writer out) {
-            return upTo.write(after.write(out.u8(2))).varint(missed);
-        }
-    }
-
-    /** Asks a standby for the frames after a mark, and to play on for {@link #COVER_MS}. No seat moves. */
-    record Cover(Mark after) implements Request {
-        @Override
-        public Writer write(Writer out) {
-            return after.write(out.u8(3));
+            return after.write(out.u8(3)).u64(askedNs);
         }
     }
 
@@ -73,11 +68,16 @@ public sealed interface Request {
         }
     }
 
-    /** Echoes a {@link Reply.Challenge} from the address that it was sent to. */
-    record Proof(long nonce) implements Request {
+    /**
+     * Echoes a {@link Reply.Challenge} from the address that it was sent to.
+     *
+     * @param after unless it is {@link Mark#NONE}, this is also a {@link Cover}, or to the server a {@link Resend}. A
+     *     client may leave it out
+     */
+    record Proof(long nonce, Mark after) implements Request {
         @Override
         public Writer write(Writer out) {
-            return out.u8(5).u64(nonce);
+            return after.write(out.u8(5).u64(nonce));
         }
     }
 
@@ -109,19 +109,16 @@ public sealed interface Request {
 
     static Request read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Ping(in.varint(), in.bool(), in.bool(), in.text(), in.text(), optional(in), optional(in));
-            case 2 -> new Resend(Mark.read(in), Mark.read(in), in.count());
-            case 3 -> new Cover(Mark.read(in));
+            case 1 ->
+                new Ping(in.varint(), in.bool(), in.bool(), in.text(), in.text(), in.remaining() == 0 ? 0 : in.count());
+            case 2 -> new Resend(Mark.read(in), Mark.read(in));
+            case 3 -> new Cover(Mark.read(in), in.remaining() == 0 ? 0 : in.u64());
             case 4 -> new Rest();
-            case 5 -> new Proof(in.u64());
+            case 5 -> new Proof(in.u64(), in.remaining() == 0 ? Mark.NONE : Mark.read(in));
             case 6 -> new Leave();
             case 7 -> new Renew();
             case 8 -> new Show(in.bytes());
             default -> throw new MalformedException("unknown request of a listener");
         };
-    }
-
-    private static int optional(Reader in) {
-        return in.remaining() == 0 ? 0 : in.count();
     }
 }

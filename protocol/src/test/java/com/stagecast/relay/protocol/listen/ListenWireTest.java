@@ -29,7 +29,7 @@ class ListenWireTest {
         Reply.Joined joined = new Reply.Joined(3, new byte[9], new Ticket(new byte[5], new byte[32]));
         List.of(
                         new Reply.Welcome(1, KEYS, joined, standby),
-                        new Reply.Pong(1, 2, MARK, null),
+                        new Reply.Pong(1, 2, true, null),
                         new Reply.Move(true),
                         new Reply.Challenge(-1),
                         new Reply.End(Reason.DRAINING, 50),
@@ -37,16 +37,19 @@ class ListenWireTest {
                         new Reply.Pending())
                 .forEach(reply -> check(reply, Reply::write, Reply::read));
         List.of(
-                        new Request.Ping(1, true, false, "voice-2", "", 70, 3),
-                        new Request.Resend(Mark.NONE, MARK, 4),
-                        new Request.Cover(MARK),
+                        new Request.Ping(1, true, false, "voice-2", "", 70),
+                        new Request.Resend(Mark.NONE, MARK),
+                        new Request.Cover(MARK, 0),
                         new Request.Rest(),
-                        new Request.Proof(-1),
+                        new Request.Proof(-1, MARK),
                         new Request.Renew(),
                         new Request.Show(new byte[5]),
                         new Request.Leave())
                 .forEach(request -> check(request, Request::write, Request::read));
-        check(new AudioHead(true, SpeakerState.LOST, true, 35, 0, MARK), AudioHead::write, AudioHead::read);
+        check(
+                new AudioHead(true, SpeakerState.LOST, true, false, true, 35, 0, MARK),
+                AudioHead::write,
+                AudioHead::read);
         check(new JoinRequest("a.b.c", new byte[3]), (join, out) -> out.raw(join.toBytes()), JoinRequest::read);
     }
 

@@ -5,7 +5,6 @@ import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
-import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -28,21 +27,8 @@ final class Gate {
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
     private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
 
-    private static final long FIRST_ASK_NS = 4 * Timing.MS;
-    private static final long SHORTEST_ASK_AGAIN_NS = 25 * Timing.MS;
     /** On a shorter link than this, frames that are too old to ask for mean a slow device, which repeats would swamp. */
     private static final long NEAR_RTT_NS = 70 * Timing.MS;
-
-    /** A request for help is earned by this many audio datagrams, so that help never swamps the audio that it serves. */
-    private static final int DATAGRAMS_PER_REQUEST = 5;
-
-    private static final int MOST_REQUESTS_SAVED = 32;
-
-    /** Repair leaves these, so that a listener who has been repairing can still reach its standby through a burst. */
-    private static final int KEPT_FOR_COVER = 12;
-
-    /** One request this often is free, since it is also how the server learns of a saturated network. */
-    private static final long REPORT_NS = 250 * Timing.MS;
 
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
@@ -51,11 +37,10 @@ final class Gate {
 
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
+    private final Repair repair = new Repair(jam);
+    private Mark tooOld = Mark.NONE; // the last frame that came too late, and so is not waited for
+    private long announcedUntilNs;
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
-    private long askAtNs = Long.MAX_VALUE;
-    private long askedNs;
-    private boolean askedBefore;
-    private int credit = MOST_REQUESTS_SAVED * DATAGRAMS_PER_REQUEST;
     private long lossyUntilNs;
     private long repeatsUntilNs;
     private @Nullable Frame last;
@@ -75,21 +60,12 @@ final class Gate {
         return sequencer.mark();
     }
 
-    long lastPlayedNs() {
-        return lastPlayedNs;
-    }
-
     boolean isLossy(long nowNs) {
         return nowNs < lossyUntilNs;
     }
 
-    /** Spends the right to one request for help, if more than the given number would be left. */
-    boolean mayAsk(int keeping) {
-        if (credit < (keeping + 1) * DATAGRAMS_PER_REQUEST) {
-            return false;
-        }
-        credit -= DATAGRAMS_PER_REQUEST;
-        return true;
+    boolean isJammed() {
+        return jam.isOn(env.nowNs());
     }
 
     /** Whether the link loses datagrams and is too long to count on asking for them. */
@@ -110,32 +86,31 @@ final class Gate {
             return;
         }
         AudioHead head = AudioHead.read(body);
-        credit = Math.min(credit + 1, MOST_REQUESTS_SAVED * DATAGRAMS_PER_REQUEST);
+        Reception heard = from.heard;
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
-        if (from.pongedNs() != 0 || nowNs - sentNs < Jam.SLOW_NS) {
+        if (from.isMeasured() || nowNs - sentNs < Jam.SLOW_NS) {
             jam.onAudio(nowNs - sentNs, nowNs); // before a pong, a slow handshake makes any audio look slow
         }
-        boolean missedOne = played > 0
-                && head.previous().isAfter(from.seen)
-                && head.previous().isAfter(mark());
-        if (head.previous().isAfter(from.seen) && from.isPlaying(nowNs) && !from.seen.equals(Mark.NONE)) {
-            lossyUntilNs = nowNs + REMEMBER_LOSS_NS;
-            from.onMissed(head.previous().sequence() - from.seen.sequence(), nowNs);
-        }
+        boolean skipsOne =
+                head.previous().isAfter(heard.seen) && heard.isPlaying(nowNs) && !heard.seen.equals(Mark.NONE);
+        long missed = skipsOne ? Math.max(1, head.previous().sequence() - heard.seen.sequence()) : 0;
+        boolean lostOne = skipsOne && head.previous().isAfter(mark()); // else a standby may only have paused
+        lossyUntilNs = lostOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
+        heard.seen = head.previous().isAfter(heard.seen) ? head.previous() : heard.seen;
+        heard.count((int) (head.holdMs() / 20L) + 1, missed, nowNs);
         if (body.remaining() > 0) {
             datagrams++;
-            inTime = offerAll(from, head, missedOne, body, otherByNs, nowNs);
-        } else if (inTime && head.previous().isAfter(from.newest)) {
-            from.newest = head.previous();
-            announced = missedOne ? head.previous() : announced;
+            inTime = offerAll(from, head, lostOne, body, otherByNs, nowNs);
+        } else if (inTime && played > 0 && head.previous().isAfter(announced)) {
+            announced = head.previous();
+            announcedUntilNs = nowNs + Timing.MAX_AGE_NS - from.rttNs();
         }
-        from.seen = head.previous().isAfter(from.seen) ? head.previous() : from.seen;
         if (inTime && head.feedAlive()) {
             gaps.onWord(head.speaker(), nowNs);
         }
-        from.onAudio(head, stampUs, nowNs - sentNs, inTime, nowNs);
+        heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, from.rttNs(), nowNs);
     }
 
     boolean hasNext(long nowNs) {
@@ -173,34 +148,22 @@ final class Gate {
         sequencer.dropWaiting();
     }
 
-    boolean isWhole() {
-        return sequencer.dueNs() == Long.MAX_VALUE && askAtNs == Long.MAX_VALUE && !announced.isAfter(mark());
+    boolean isWhole(long nowNs) {
+        return repair.isIdle() && missingUpTo(nowNs) == null;
     }
 
     /** Asks for what is missing: first one server, then the other as well. Returns when to call again. */
-    long repair(@Nullable Line server, @Nullable Line other, long nowNs) {
+    long repair(@Nullable Line first, @Nullable Line second, long nowNs) {
+        Mark upTo = missingUpTo(nowNs);
+        long askNs = upTo == null && played > 0 && first != null && first.heard.isOverdue(nowNs)
+                ? repair.onTick(mark(), Mark.LAST, first, null, nowNs)
+                : repair.onTick(mark(), upTo, first, second, nowNs);
+        return Math.min(askNs, sequencer.dueNs());
+    }
+
+    private @Nullable Mark missingUpTo(long nowNs) {
         Mark upTo = sequencer.behindLastHole();
-        upTo = upTo == null && announced.isAfter(mark()) ? announced : upTo;
-        if (upTo == null || server == null || server.isBusy()) {
-            askAtNs = Long.MAX_VALUE;
-            askedBefore = false;
-            announced = Mark.NONE;
-        } else if (askAtNs == Long.MAX_VALUE) {
-            askAtNs = nowNs + FIRST_ASK_NS;
-        } else if (nowNs >= askAtNs) {
-            // What is kept back from repeats is there for the first request of the next hole.
-            if (mayAsk(KEPT_FOR_COVER + (askedBefore ? 2 : 0)) || nowNs - askedNs >= REPORT_NS) {
-                askedNs = nowNs;
-                server.send(new Request.Resend(mark(), upTo, server.missed()));
-            }
-            if (askedBefore && other != null && !other.isBusy() && mayAsk(MOST_REQUESTS_SAVED - 6)) {
-                other.send(new Request.Resend(mark(), upTo, other.missed()));
-            }
-            announced = askedBefore ? Mark.NONE : announced;
-            askedBefore = true;
-            askAtNs = nowNs + Math.max(SHORTEST_ASK_AGAIN_NS, server.rttNs() / 2);
-        }
-        return Math.min(askAtNs, sequencer.dueNs());
+        return upTo == null && nowNs < announcedUntilNs && announced.isAfter(mark()) ? announced : upTo;
     }
 
     ListenerStats stats(int switches, long rttNs) {
@@ -230,18 +193,23 @@ final class Gate {
 
     /** Says whether the last of the frames was in time. */
     private boolean offerAll(Line from, AudioHead head, boolean missedOne, Reader body, long otherByNs, long nowNs) {
-        Mark previous = head.previous();
+        Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
         boolean inTime = false;
         while (body.remaining() > 0) {
             Frame frame = Frame.read(body, from.clock, nowNs);
             Mark place = Mark.of(frame);
-            boolean news = place.isAfter(from.seen);
-            from.seen = news ? place : from.seen;
+            boolean news = place.isAfter(from.heard.seen);
+            if (news) {
+                from.heard.seen = place;
+                from.heard.onFrameAge(nowNs - frame.captureNs());
+            }
             inTime = !frame.isTooOld(nowNs + HAND_OVER_NS);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
                 long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
-                if (previous.equals(Mark.NONE) && otherByNs > nowNs) {
+                if (previous.equals(Mark.NONE)
+                        && otherByNs > nowNs
+                        && Mark.before(frame).isAfter(tooOld)) {
                     previous = Mark.before(frame); // what this server has skipped, the other is about to send
                     waitNs = 0;
                 }
@@ -253,8 +221,8 @@ final class Gate {
                 if (missedOne && !head.busy() && bestRttNs > NEAR_RTT_NS && leftNs / 2 < bestRttNs) {
                     repeatsUntilNs = nowNs + REMEMBER_LOSS_NS;
                 }
-                from.newest = place.isAfter(from.newest) ? place : from.newest;
             } else if (news) {
+                tooOld = place;
                 late++;
             }
             previous = inTime ? place : Mark.NONE;

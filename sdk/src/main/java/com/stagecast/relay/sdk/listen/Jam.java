@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
@@ -41,6 +42,12 @@ final class Jam {
             waitNs = Math.min(LONGEST_WAIT_NS, 3 * delayNs);
             untilNs = nowNs + REMEMBER_NS;
         }
+    }
+
+    /** Nothing has been heard for a whole lease. The fault is most likely the listener's own link, and haste is no use. */
+    void onOutage(long nowNs) {
+        waitNs = Backoff.LONGEST_NS;
+        untilNs = nowNs + Request.LEASE_MS * Timing.MS;
     }
 
     boolean isOn(long nowNs) {

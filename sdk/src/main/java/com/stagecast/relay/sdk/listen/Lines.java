@@ -1,30 +1,37 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Request;
-import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A listener's sessions: with its server, with its standby, and for a moment with the server that it has just left. */
+/**
+ * A listener's sessions: with its server and its standby, and for a moment with the server that it has just left or the
+ * standby that it is about to have.
+ */
 final class Lines {
     /** A server that was left for another may be ahead of it, so it plays on until the other has surely caught up. */
     private static final long OVERLAP_NS = 600 * Timing.MS;
 
-    private static final long STANDBY_DEAD_AFTER_NS = 1500 * Timing.MS;
-    private static final long ASK_FOR_STANDBY_NS = 500 * Timing.MS;
+    /** After this long without an answer from its standby, a listener asks its server for another. */
+    private static final long STANDBY_SILENT_NS = 1500 * Timing.MS;
 
-    private final Env env;
+    /** A member of the server's panel reports a change of this much at once. */
+    private static final int NEWS_MS = 25;
+
     private final Gate gate;
     private @Nullable Line server;
     private @Nullable Line standby;
+    private @Nullable Line nextStandby;
     private @Nullable Line former;
+    private @Nullable Line lapsed;
     private long formerUntilNs;
     private String failed = "";
     private boolean askedForRepeats;
+    private boolean onPanel;
+    private int reportedMs;
 
-    Lines(Env env, Gate gate) {
-        this.env = env;
+    Lines(Gate gate) {
         this.gate = gate;
     }
 
@@ -38,6 +45,12 @@ final class Lines {
         return standby;
     }
 
+    /** The standby that is being dialled, or else the one that there is. */
+    @Nullable
+    Line newestStandby() {
+        return nextStandby != null ? nextStandby : standby;
+    }
+
     @Nullable
     Line former() {
         return former;
@@ -49,6 +62,8 @@ final class Lines {
             return server;
         } else if (standby != null && standby.id == session) {
             return standby;
+        } else if (nextStandby != null && nextStandby.id == session) {
+            return nextStandby;
         }
         return former != null && former.id == session ? former : null;
     }
@@ -56,7 +71,9 @@ final class Lines {
     /** When the server or the standby, whichever this line is not, is next to play. 0 if it is not playing. */
     long promisedByAnotherNs(Line line, long nowNs) {
         Line other = line == server ? standby : server;
-        return other != null && other.isPlaying(nowNs) && other.isSound(nowNs) ? other.promisedByNs() : 0;
+        return other != null && other.heard.isPlaying(nowNs) && other.heard.isSound(nowNs)
+                ? other.heard.promisedByNs()
+                : 0;
     }
 
     /** Makes a line the server. The listener has no standby until that names one. */
@@ -67,107 +84,159 @@ final class Lines {
             formerUntilNs = nowNs + OVERLAP_NS;
             failed = server.server();
         }
-        if (standby == line) {
-            line.onTakeOver();
-        } else {
-            hangUp(standby);
-        }
+        hangUp(standby == line ? null : standby);
+        hangUp(nextStandby);
         standby = null;
+        nextStandby = null;
         server = line;
+        lapsed = null;
+        onPanel = false;
         line.pingAfresh();
     }
 
-    void standBy(@Nullable Line line) {
-        hangUp(standby);
-        standby = line;
+    /** Keeps the standby that there is until this one has answered. */
+    void standBy(Line line) {
+        if (line == standby) {
+            failed = "";
+            return;
+        }
+        hangUp(nextStandby == line ? null : nextStandby);
+        nextStandby = line;
+        if (line.keys() != null || standby == null || standby.keys() == null) {
+            hangUp(standby);
+            standby = line;
+            nextStandby = null;
+            failed = line.keys() != null ? "" : failed;
+        }
     }
 
     /** Forgets a line that its server has ended, or that no longer answers. */
-    void drop(Line line, long nowNs) {
+    void drop(Line line) {
         if (line == server) {
             server = null;
         } else if (line == former) {
             former = null;
+        } else if (line == nextStandby) {
+            nextStandby = null;
         } else if (line == standby) {
-            standby = null;
+            standby = nextStandby;
+            nextStandby = null;
             failed = line.server();
-            if (server != null) {
-                server.pingBy(nowNs + Jitter.below(env, ASK_FOR_STANDBY_NS));
+            if (server != null && standby == null) {
+                server.pingSoon();
             }
         }
+    }
+
+    /** The last line that lapsed, once there is no other. Its server is the quickest way back after an outage. */
+    @Nullable
+    Line takeLapsed() {
+        Line last = server == null && standby == null ? lapsed : null;
+        lapsed = last == null ? lapsed : null;
+        return last;
+    }
+
+    void setOnPanel(boolean isOnPanel) {
+        onPanel = isOnPanel;
+    }
+
+    /** Whether the server wants to hear at once what its audio has just shown. */
+    boolean hasNews() {
+        return onPanel && server != null && Math.abs(strainMs(server) - reportedMs) >= NEWS_MS + reportedMs / 8;
     }
 
     /** One server has seen us at a new address, so the other must be shown it too. */
     void onNewAddress(Line challenger) {
         Line other = challenger == server ? standby : server;
         if (other != null) {
-            other.pingBy(0);
+            other.pingSoon();
         }
     }
 
     /** Voids what is known of every server's clock, and asks again. */
     void onSleep(long nowNs) {
-        for (Line line : new Line[] {server, standby, former}) {
-            if (line != null) {
-                line.clock.forget(nowNs);
-                line.pingAfresh();
-            }
-        }
+        forEach(line -> {
+            line.clock.forget(nowNs);
+            line.pingAfresh();
+        });
     }
 
     void hangUpAll() {
-        hangUp(server);
-        hangUp(standby);
-        hangUp(former);
+        forEach(Lines::hangUp);
         server = null;
         standby = null;
+        nextStandby = null;
         former = null;
     }
 
     /** Renews the leases, and returns when to call again. */
     long onTick(long nowNs) {
-        boolean wantsRepeats = gate.wantsRepeats(nowNs);
-        long deadAfterNs = (gate.isLossy(nowNs) ? 3 : 1) * STANDBY_DEAD_AFTER_NS + 2 * gate.jam.waitNs(nowNs);
         if (former != null && nowNs >= formerUntilNs) {
             hangUp(former);
             former = null;
         }
-        if (standby != null && (standby.hasWaitedInVain(nowNs) || standby.unansweredNs(nowNs) >= deadAfterNs)) {
-            hangUp(standby);
-            drop(standby, nowNs);
-        }
-        if (server != null && nowNs - server.heardNs() >= Request.LEASE_MS * Timing.MS) {
-            drop(server, nowNs);
-        }
-        if (server != null && wantsRepeats != askedForRepeats) {
-            askedForRepeats = wantsRepeats;
-            server.pingAfresh();
-        }
+        dropIfDead(nextStandby, nowNs);
+        dropIfDead(standby, nowNs);
+        dropIfDead(server, nowNs);
         long dueNs = former == null ? Long.MAX_VALUE : formerUntilNs;
+        boolean wantsRepeats = gate.wantsRepeats(nowNs);
         if (server != null) {
-            if (server.isPingDue(nowNs)) {
-                String name = standby == null ? "" : standby.server();
-                boolean covered = promisedByAnotherNs(server, nowNs) != 0 && !gate.isLossy(nowNs);
-                server.ping(
-                        new Request.Ping(
-                                nowNs, true, wantsRepeats, name, failed, queuedMs(server, nowNs), server.missed()),
-                        !covered,
-                        nowNs);
-            }
-            dueNs = Math.min(dueNs, server.onTick());
+            dueNs = Math.min(dueNs, tendServer(server, wantsRepeats, nowNs));
         }
         if (standby != null) {
             if (standby.isPingDue(nowNs)) {
-                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, "", "", 0, 0), true, nowNs);
+                String behind = server == null ? "" : server.server();
+                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
             }
             dueNs = Math.min(dueNs, standby.onTick());
         }
-        return dueNs;
+        return nextStandby == null ? dueNs : Math.min(dueNs, nextStandby.onTick());
+    }
+
+    private long tendServer(Line line, boolean wantsRepeats, long nowNs) {
+        Line newest = newestStandby();
+        if (newest != null && newest.unansweredNs(nowNs) >= STANDBY_SILENT_NS + 2 * gate.jam.waitNs(nowNs)) {
+            if (!failed.equals(newest.server())) {
+                failed = newest.server();
+                line.pingSoon();
+            }
+            newest = null;
+        }
+        if (wantsRepeats != askedForRepeats || hasNews()) {
+            askedForRepeats = wantsRepeats;
+            line.pingAfresh();
+        }
+        if (line.isPingDue(nowNs)) {
+            reportedMs = strainMs(line);
+            String name = newest == null ? "" : newest.server();
+            boolean covered = !line.heard.isSound(nowNs) && promisedByAnotherNs(line, nowNs) != 0;
+            Line.Urgency urgency = onPanel && line.heard.isLosing() && line.heard.isPlaying(nowNs)
+                    ? Line.Urgency.NEWS
+                    : covered ? Line.Urgency.COVERED : Line.Urgency.USUAL;
+            line.ping(new Request.Ping(nowNs, true, wantsRepeats, name, failed, reportedMs), urgency, nowNs);
+        }
+        return line.onTick();
+    }
+
+    private void dropIfDead(@Nullable Line line, long nowNs) {
+        if (line != null && (line.hasLapsed(nowNs) || line.hasWaitedInVain(nowNs))) {
+            hangUp(line);
+            lapsed = line == server || server == null ? line : lapsed;
+            drop(line);
+        }
     }
 
     /** One who joined during a jam has never seen the path any quicker, but knows that it is too slow. */
-    private int queuedMs(Line line, long nowNs) {
-        return Math.max(line.queue.ms(), gate.jam.isOn(nowNs) ? (int) (Jam.SLOW_NS / Timing.MS) : 0);
+    private int strainMs(Line line) {
+        return Math.max(line.heard.strainMs(), gate.isJammed() ? (int) (Jam.SLOW_NS / Timing.MS) : 0);
+    }
+
+    private void forEach(Consumer<Line> action) {
+        for (Line line : new Line[] {server, standby, nextStandby, former}) {
+            if (line != null) {
+                action.accept(line);
+            }
+        }
     }
 
     private static void hangUp(@Nullable Line line) {

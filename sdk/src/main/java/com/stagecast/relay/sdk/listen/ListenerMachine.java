@@ -4,7 +4,9 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -57,8 +59,8 @@ public final class ListenerMachine implements Machine {
         this.events = events;
         sleepWatch = new SleepWatch(env);
         gate = new Gate(env);
-        lines = new Lines(env, gate);
-        failover = new Failover(gate);
+        lines = new Lines(gate);
+        failover = new Failover(gate.jam);
         search = new Search(env, gate.jam, relay, token, options, this::onSetback);
     }
 
@@ -128,6 +130,8 @@ public final class ListenerMachine implements Machine {
                 env.counters().dropped("unknown_session").increment();
             } else if (type == Datagram.SEALED) {
                 onSealed(line, in);
+            } else if (type == Datagram.AUDIO) {
+                line.onAudio(env.nowNs());
             } else {
                 line.onHandshake(type, in);
             }
@@ -150,21 +154,21 @@ public final class ListenerMachine implements Machine {
 
     private void onAudio(Line line, Reader in) {
         AudioKeys keys = line.keys();
+        long nowNs = env.nowNs();
+        line.onAudio(nowNs);
         if (keys == null || !line.clock.isKnown()) {
             return; // its frames' age cannot be told yet, and they will be asked for again
         }
-        long nowNs = env.nowNs();
         gate.onAudio(line, keys, in, lines.promisedByAnotherNs(line, nowNs), nowNs);
-        Line server = lines.server();
-        if (server != null && line == lines.standby()) {
-            failover.onShownByStandby(line.newest, server, line, nowNs);
-        }
         tellOfSpeaker();
         play(nowNs);
-        boolean usual = line == server && silentSinceNs == 0 && !failover.isInDoubt() && gate.isWhole();
-        dueNs = usual && line.isSound(nowNs) && !failover.isLeaking(line, nowNs)
-                ? Math.min(dueNs, line.promisedByNs())
-                : 0;
+        boolean usual = line == lines.server()
+                && silentSinceNs == 0
+                && failover.state() == Failover.State.TRUSTING
+                && line.heard.isSound(nowNs)
+                && gate.isWhole(nowNs)
+                && !lines.hasNews();
+        dueNs = usual ? Math.min(dueNs, line.heard.dueNs(nowNs)) : 0;
     }
 
     private void play(long sinceNs) {
@@ -214,24 +218,29 @@ public final class ListenerMachine implements Machine {
         } else if (reply instanceof Reply.Renewed renewed && line == lines.server()) {
             search.credentials.onRenewed(renewed);
         } else if (reply instanceof Reply.Challenge challenge) {
-            line.onChallenge(challenge.nonce());
-            lines.onNewAddress(line);
-            failover.onNewAddress(nowNs);
+            onChallenge(line, challenge);
         } else if (reply instanceof Reply.End end) {
             onEnd(line, end, nowNs);
         }
     }
 
+    /** The request that drew it was not heard, so the proof asks for the audio that was missed. */
+    private void onChallenge(Line line, Reply.Challenge challenge) {
+        line.heard.onNewAddress();
+        boolean wantsAudio = line == lines.server() || failover.state() == Failover.State.ASKING;
+        line.send(new Request.Proof(challenge.nonce(), wantsAudio ? gate.mark() : Mark.NONE));
+        lines.onNewAddress(line);
+    }
+
     private void onWelcome(Line line, Reply.Welcome welcome, long nowNs) {
         line.onWelcome(welcome, nowNs);
-        failover.coverAfresh();
-        if (line != search.line()) {
-            return;
-        }
         Reply.Joined joined = welcome.joined();
-        search.onWelcome(line, joined);
+        if (line == search.line()) {
+            search.onWelcome(line, joined);
+        }
         if (joined == null) {
             lines.standBy(line);
+            failover.reset();
         } else {
             sit(line, joined.generation(), nowNs);
             onAdvice(welcome.standby(), nowNs);
@@ -240,24 +249,30 @@ public final class ListenerMachine implements Machine {
 
     private void onPong(Line line, Reply.Pong pong, long nowNs) {
         line.onPong(pong, nowNs);
-        Line server = lines.server();
-        if (line == server) {
+        if (line == lines.server()) {
+            lines.setOnPanel(pong.onPanel());
             onAdvice(pong.standby(), nowNs);
-        } else if (server != null && line == lines.standby()) {
-            failover.onShownByStandby(pong.newest(), server, line, nowNs);
         }
     }
 
     private void onAdvice(Reply.@Nullable Standby advice, long nowNs) {
-        Line standby = lines.standby();
-        if (advice == null || lines.server() == null || (standby != null && standby.isSound(nowNs))) {
+        Line server = lines.server();
+        Line newest = lines.newestStandby();
+        if (advice == null || server == null || failover.state() == Failover.State.COMPARING) {
             return;
         }
         // Advice that was sent twice must not break off the handshake that it started.
-        if (standby == null || !standby.server().equals(advice.name()) || nowNs - standby.dialedNs > Timing.SECOND) {
-            lines.standBy(search.dial(advice));
-            failover.coverAfresh();
+        if (newest == null || !newest.server().equals(advice.name()) || nowNs - newest.dialedNs > Timing.SECOND) {
+            dial(advice, server.server());
         }
+    }
+
+    private boolean dial(Reply.Standby standby, String behind) {
+        Line dialled = search.dial(standby, behind);
+        if (dialled != null) {
+            lines.standBy(dialled);
+        }
+        return dialled != null;
     }
 
     private void onEnd(Line line, Reply.End end, long nowNs) {
@@ -267,7 +282,7 @@ public final class ListenerMachine implements Machine {
             return;
         }
         boolean wasServer = line == lines.server();
-        lines.drop(line, nowNs);
+        lines.drop(line);
         if (reason == Reason.TOKEN_EXPIRED) {
             search.credentials.renewSoon();
         }
@@ -296,23 +311,26 @@ public final class ListenerMachine implements Machine {
 
     private long tend(long nowNs) {
         boolean moving = nowNs < moveUntilNs;
-        boolean movingInCell = moving && !leavingCell;
-        Line standby = lines.standby();
-        if (standby != null
-                && seating != null
-                && failover.shouldTakeOver(lines.server(), standby, movingInCell, nowNs)) {
-            sit(standby, seating.generation(), nowNs);
+        long nextNs = lines.onTick(nowNs);
+        Line lapsed = lines.takeLapsed();
+        if (lapsed != null && dial(new Reply.Standby(lapsed.server(), lapsed.address), "")) {
+            gate.jam.onOutage(nowNs);
             return nowNs;
         }
         Line server = lines.server();
-        long nextNs = failover.onTick(server, standby, movingInCell, nowNs);
+        Line standby = lines.standby();
+        nextNs = Math.min(nextNs, weigh(server, standby, moving && !leavingCell, nowNs));
+        if (failover.state() == Failover.State.MOVING && standby != null && seating != null) {
+            sit(standby, seating.generation(), nowNs);
+            return nowNs;
+        }
         nextNs = Math.min(nextNs, repair(nowNs));
-        nextNs = Math.min(nextNs, lines.onTick(nowNs));
         search.credentials.tend(server, standby, nowNs);
-        boolean hears = (server != null && server.hasSounded() && failover.isSound(server, nowNs))
-                || (standby != null && failover.isInDoubt() && standby.isSound(nowNs));
+
+        boolean hears = hears(server, nowNs) || hears(standby, nowNs);
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
-        search.pursue(goal(moving, nowNs), server != null && answers(server, nowNs) ? server.address : null, nowNs);
+        Line inHand = server == null ? standby : answers(server, nowNs) ? server : null;
+        search.pursue(goal(moving, nowNs), inHand == null ? null : inHand.address, nowNs);
         nextNs = Math.min(nextNs, search.onTick(nowNs));
         if (hears) {
             search.onSound();
@@ -327,23 +345,49 @@ public final class ListenerMachine implements Machine {
         return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
     }
 
+    /** Runs the failover, and returns when a promise next falls due. */
+    private long weigh(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
+        long dueNs = Math.min(promiseDueNs(server, nowNs), promiseDueNs(standby, nowNs));
+        boolean covered = standby != null && standby.heard.isSound(nowNs);
+        if (server != null && !covered && nowNs >= server.heard.promisedByNs()) {
+            // A request for cover finds out the same, if there is a standby to ask.
+            server.onSilence(standby == null || standby.keys() == null ? Failover.TRIAL_NS / 4 : Failover.TRIAL_NS);
+            dueNs = Math.min(dueNs, server.onTick());
+        }
+        if (standby == null || !standby.hasSaidHello()) {
+            failover.reset();
+            return dueNs;
+        }
+        Reception cover = standby.heard;
+        boolean busy = server != null && server.heard.isBusy(nowNs);
+        failover.expectAnswersWithin(busy ? Backoff.LONGEST_NS : gate.isLossy(nowNs) ? 0 : Failover.TRIAL_NS / 4);
+        Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
+        Failover.Grade coverGrade = cover.grade(server == null ? cover : server.heard, nowNs);
+        return Math.min(dueNs, failover.step(grade, coverGrade, moving || server == null, standby, gate.mark(), nowNs));
+    }
+
+    private static long promiseDueNs(@Nullable Line line, long nowNs) {
+        return line == null ? Long.MAX_VALUE : line.heard.dueNs(nowNs);
+    }
+
+    private static boolean hears(@Nullable Line line, long nowNs) {
+        return line != null && line.heard.hasSounded() && line.heard.isSound(nowNs);
+    }
+
     /** A server that has only just joined the room lacks its last frames, so the one that was left is asked for those. */
     private long repair(long nowNs) {
-        Line former = lines.former();
+        Line server = lines.server();
         Line standby = lines.standby();
-        if (former != null && former.isSound(nowNs)) {
-            return gate.repair(former, null, nowNs);
+        if (hears(lines.former(), nowNs)) {
+            return gate.repair(lines.former(), server, nowNs);
         }
-        boolean failing = !failover.isSound(lines.server(), nowNs) || failover.isLeaking(lines.server(), nowNs);
-        return standby != null && standby.isSound(nowNs) && failing
-                ? gate.repair(standby, lines.server(), nowNs)
-                : gate.repair(lines.server(), standby, nowNs);
+        return hears(standby, nowNs) ? gate.repair(standby, server, nowNs) : gate.repair(server, standby, nowNs);
     }
 
     private Search.Goal goal(boolean moving, long nowNs) {
         Line server = lines.server();
         Line standby = lines.standby();
-        long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs - search.hesitationNs(nowNs);
+        long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs;
         boolean serverAnswers = server != null && silentSinceNs != 0 && server.heardNs() > silentSinceNs;
         // A server that is heard but late may be the only one of its cell that is.
         boolean cellAnswers =

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.Locator;
 import com.stagecast.relay.sdk.locate.TokenRoom;
@@ -36,10 +37,6 @@ final class Search implements Locator.Events {
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
 
-    private static final long FIRST_HESITATION_NS = 400 * Timing.MS;
-    private static final long LONGEST_HESITATION_NS = 1500 * Timing.MS;
-    private static final long HESITATE_FOR_NS = 10 * Timing.SECOND;
-
     /** A room that has just been made may be news to a door. */
     private static final long UNKNOWN_ROOM_PATIENCE_NS = 3 * Timing.SECOND;
 
@@ -63,8 +60,6 @@ final class Search implements Locator.Events {
     private @Nullable Line line;
     private long askAtNs = Long.MAX_VALUE;
     private long askedNs;
-    private long calledOffNs;
-    private long hesitationNs;
     private long offerWaitNs;
     private long mayHaveJoinedUntilNs;
     private long unknownRoomSinceNs;
@@ -107,15 +102,12 @@ final class Search implements Locator.Events {
         return nowNs < mayHaveJoinedUntilNs;
     }
 
-    /** How much longer than usual to wait before a search, because the last ones were called off as needless. */
-    long hesitationNs(long nowNs) {
-        return nowNs - calledOffNs < HESITATE_FOR_NS ? hesitationNs : 0;
-    }
-
-    /** Dials a server of the cell with the ticket. Null without one. */
+    /** Dials a standby for the named server, with the ticket. Null without one. */
     @Nullable
-    Line dial(Reply.Standby standby) {
-        return !hasTicket() ? null : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true));
+    Line dial(Reply.Standby standby, String server) {
+        return !hasTicket()
+                ? null
+                : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server));
     }
 
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
@@ -127,8 +119,6 @@ final class Search implements Locator.Events {
             return;
         }
         if (newGoal == Goal.NONE) {
-            hesitationNs = Math.min(LONGEST_HESITATION_NS, 2 * hesitationNs(nowNs) + FIRST_HESITATION_NS);
-            calledOffNs = nowNs;
             failures = 0;
         }
         askAtNs = newGoal == Goal.NONE ? Long.MAX_VALUE : failures == 0 ? nowNs : nowNs + pauseNs(0);
@@ -199,7 +189,7 @@ final class Search implements Locator.Events {
         if (nowNs >= askAtNs) {
             ask(nowNs);
         }
-        if (line != null && line.busyAnswers() > busyAnswersShown) {
+        if (line != null && line.busyAnswers() > Math.max(1, busyAnswersShown)) {
             busyAnswersShown = line.busyAnswers();
             onSetback.accept(Cause.OVERLOADED, false);
         }
@@ -289,7 +279,7 @@ final class Search implements Locator.Events {
             failures++;
             return;
         }
-        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(usesTicket()));
+        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(usesTicket(), ""));
         busyAnswersShown = 0;
         candidates = candidates.subList(1, candidates.size());
     }
@@ -300,10 +290,10 @@ final class Search implements Locator.Events {
         dialNext(retryNs);
     }
 
-    private Dialer.Greeting greet(boolean withTicket) {
+    private Dialer.Greeting greet(boolean withTicket, String server) {
         Ticket ticket = credentials.ticket();
         return withTicket && ticket != null
-                ? Dialer.Greeting.withTicket(ticket, new byte[0])
+                ? Dialer.Greeting.withTicket(ticket, new Writer().text(server).toBytes())
                 : Dialer.Greeting.withToken(new JoinRequest(token, credentials.receipt()).toBytes());
     }
 

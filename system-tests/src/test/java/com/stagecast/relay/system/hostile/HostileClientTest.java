@@ -109,11 +109,11 @@ class HostileClientTest {
     @Test
     void aListenersNonsenseHarmsNobodyAndAmplifiesNothing() {
         List<byte[]> requests = Stream.of(
-                        new Request.Ping(1, true, true, "voice", "", 50, 5),
-                        new Request.Resend(Mark.NONE, Mark.LAST, 3),
-                        new Request.Cover(Mark.NONE),
+                        new Request.Ping(1, true, true, "voice", "", 50),
+                        new Request.Resend(Mark.NONE, Mark.LAST),
+                        new Request.Cover(Mark.NONE, 0),
                         new Request.Rest(),
-                        new Request.Proof(1))
+                        new Request.Proof(1, Mark.FIRST))
                 .map(request -> request.write(new Writer()).toBytes())
                 .toList();
         for (int visit = 0; visit < Mutator.rounds(20); visit++) {

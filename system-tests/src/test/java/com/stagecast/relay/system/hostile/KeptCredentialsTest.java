@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class KeptCredentialsTest {
     private static final String ROOM = "final";
     private static final byte[] NONE = {};
-    private static final Request PING = new Request.Ping(1, false, false, "", "", 0, 0);
+    private static final Request PING = new Request.Ping(1, false, false, "", "", 0);
 
     private final SimCluster cluster = SimCluster.start(Scale.of(1, 4, 100), 1);
     private long sessions;
@@ -68,7 +68,7 @@ class KeptCredentialsTest {
         Rogue standby = withTicket(1, ticket);
 
         for (int second = 0; second < 290; second += 5) {
-            say(standby, PING, new Request.Cover(Mark.NONE), new Request.Renew());
+            say(standby, PING, new Request.Cover(Mark.NONE, 0), new Request.Renew());
             run(5);
         }
         assertThat(lastReply(standby)).isInstanceOf(Reply.Pong.class);

@@ -129,7 +129,7 @@ class FailoverTest {
     }
 
     @Test
-    void aStandbyThatWakesFromAPauseTakesItForNoSilence() {
+    void aStandbySendsNothingAfterItsOwnPauseOrTheSpeakers() {
         Show show = new Show(1, 2, 1);
         Phone phone = show.seat(1, 20).getFirst();
         SimNode standby = show.cluster.node(phone.machine.standby());
@@ -150,7 +150,7 @@ class FailoverTest {
         show.run(300);
         show.talking = true;
         show.run(1000);
-        assertThat(audio).hasValue(1);
+        assertThat(audio).hasValue(0);
     }
 
     @Test

@@ -15,15 +15,18 @@ class FixedBundleTest {
     @Test
     void aServerThatWasHeldUpCatchesUpInOneDatagram() {
         SimNode server = serverOfOneListener();
-        long datagrams = show.count("audio_datagrams_total");
-        long frames = show.count("deliveries_total");
+        long datagrams =
+                server.process().counters().get("audio_datagrams_total").value();
+        long frames = server.process().counters().get("deliveries_total").value();
 
         server.process().pause();
         show.run(45);
         server.process().resume();
 
-        assertThat(show.count("deliveries_total") - frames).isGreaterThanOrEqualTo(2);
-        assertThat(show.count("audio_datagrams_total") - datagrams).isOne();
+        assertThat(server.process().counters().get("deliveries_total").value() - frames)
+                .isGreaterThanOrEqualTo(2);
+        assertThat(server.process().counters().get("audio_datagrams_total").value() - datagrams)
+                .isOne();
     }
 
     @ParameterizedTest

@@ -50,6 +50,7 @@ class JamTest {
         assertThat(show.moves()).isZero();
 
         show.bottleneck = null;
+        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(0.75 * 3 / 4)); // at four frames
         show.run(30_000);
         assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 3);
     }
@@ -57,13 +58,11 @@ class JamTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 90, 200})
     void theLargestBundlesLeaveTimeToFailOver(int rttMs) {
+        show.fixBundle(6);
         fill();
         List<Phone> far = show.seat(40, rttMs);
         far.forEach(phone -> phone.loss = 0.01);
-        limit(0.7, false);
-        show.run(3000);
-        show.bottleneck = null;
-        show.run(9000);
+        show.run(12_000);
         assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 6);
 
         show.phones.forEach(Phone::startCounting);

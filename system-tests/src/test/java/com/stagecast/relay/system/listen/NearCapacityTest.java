@@ -134,21 +134,17 @@ class NearCapacityTest {
 
     /** It sends its newest frames as it wakes, but then has a socket full of requests to read. */
     @Test
-    void aServerThatStillLagsAfterAPauseIsStillCovered() {
+    void aServerThatStillLagsAfterAPauseCostsUnder200MsAndNoFrame() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 4);
         fill(show, 6);
         SimNode server = show.serverOf(show.phones.getFirst());
-        Phone phone = show.phones.getFirst();
         show.run(5); // into a pass, so that waves wait out the pause
 
         show.cores.get(server.process().address()).work(300 * Timing.MS);
-        show.run(700);
-        phone.startCounting();
-        show.run(240);
+        show.run(2000);
 
-        assertThat(phone.receivedAudio)
-                .as("more than one stream has at three frames")
-                .isGreaterThan(5);
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+        assertThat(show.mostMissed()).isZero();
     }
 
     /** Three such frames fill a datagram, so larger bundles save nothing, and some frames have to go. */
@@ -157,6 +153,7 @@ class NearCapacityTest {
         Show show = new Show(Scale.of(1, 1, LISTENERS_EACH + 1), 1);
         show.frameBytes = 320;
         Phone far = show.phone(show.token("far"), ListenerOptions.DEFAULT, 200);
+        show.run(1000); // a server whose core is full admits nobody
         fill(show, 1).getFirst().audioCostNs = COST_NS * 7 / 5;
         show.run(4000);
 

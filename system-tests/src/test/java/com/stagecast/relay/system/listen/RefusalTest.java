@@ -2,6 +2,8 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -33,6 +35,22 @@ class RefusalTest {
             show.run(10);
         }
         show.run(1000);
+
+        assertAllInWithNoRefusal(show);
+    }
+
+    /** An ended room has no feed, and the servers still carry it for a moment. */
+    @Test
+    void aRoomIsJoinedAsItOpensJustAfterTheLastOneEnded() {
+        Show show = new Show(1, 2, 3);
+        show.seat(2, 4);
+        show.cluster.ok(new Write.EndRoom(Show.ROOM));
+        show.run(1000);
+        show.phones.clear();
+
+        show.cluster.ok(new Write.CreateRoom("next"));
+        show.phone(show.cluster.token("ann", "next", Claims.Access.LISTENER), ListenerOptions.DEFAULT, 4);
+        show.run(3000);
 
         assertAllInWithNoRefusal(show);
     }

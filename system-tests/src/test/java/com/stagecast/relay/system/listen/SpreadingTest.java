@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.listen;
 
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,10 +65,14 @@ class SpreadingTest {
     @CsvSource({"1, 20, 100", "3, 100, 200"})
     void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs) {
         Show show = showOf(2, frames, 400);
+        if (frames > 1) {
+            show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
+            show.run(1000);
+        }
         show.kill(show.serverOf(show.phones.getFirst()));
         long orphans = 400 - show.count("listeners");
 
-        List<Long> claims = steps(show, "takeovers_total", (int) (1300 / stepMs), stepMs);
+        List<Long> claims = steps(show, "takeovers_total", (int) (1600 / stepMs), stepMs);
 
         assertThat(claims).allMatch(each -> each < orphans / 3);
         assertThat(show.count("takeovers_total")).isEqualTo(orphans);
@@ -104,10 +106,8 @@ class SpreadingTest {
         show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
 
         show.kill(show.serverOf(show.phones.getFirst()));
-        show.run(2000);
-        assertThat(show.count("standbys")).isLessThan(600);
 
-        show.run(6000);
+        assertThat(steps(show, "standbys", 80, 100)).allMatch(gained -> gained <= 900 / 15);
         assertThat(show.count("standbys")).isEqualTo(900);
     }
 
@@ -131,24 +131,14 @@ class SpreadingTest {
     }
 
     @Test
-    void aFullServerAnswersRepeatedCoversFromAFewButNotFromACrowd() {
-        assertThat(answersEachWhenThatManyHearNothing(10)).isGreaterThan(4);
-        assertThat(answersEachWhenThatManyHearNothing(1000)).isBetween(1.0, 2.0);
-    }
-
-    private static double answersEachWhenThatManyHearNothing(int count) {
+    void aCrowdThatHearsNothingIsSentTheLastFramesOnceEach() {
         Show show = showOf(2, 1, 1000);
-        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
-        show.run(100);
-        Set<Address> deaf = show.phones.stream()
-                .limit(count)
-                .map(phone -> phone.process.address())
-                .collect(toSet());
         long before = show.count("covers_total");
+        show.loses = (_, to, _) -> show.byAddress.containsKey(to);
 
-        show.loses = (_, to, _) -> deaf.contains(to);
         show.run(250);
-        return (double) (show.count("covers_total") - before) / count;
+
+        assertThat(show.count("covers_total") - before).isEqualTo(1000);
     }
 
     private static Show showOf(int servers, int frames, int listeners) {

@@ -1,0 +1,195 @@
+package com.stagecast.relay.media.roll;
+
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A voice server's side of the {@link RollCall}: it answers, and learns who does not. A server is absent if every bridge
+ * that can be believed says so. One that has fallen silent cannot, nor one that misses this server too. So a bridge's own
+ * trouble raises no alarm, and neither does trouble that the whole cell shares.
+ */
+public final class Absences {
+    /** A server that is back has a bundle or a beacon to send before its listeners can do without their standbys. */
+    private static final long LONGEST_OVERLAP_NS = 200 * Timing.MS;
+
+    /** Longer than a stall. Its listeners are leaving it by then. */
+    private static final long GONE_AFTER_NS = 200 * Timing.MS;
+
+    private static final long ENROL_AGAIN_NS = 100 * Timing.MS;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final String self;
+    private final Map<Link, Call> calls = new LinkedHashMap<>();
+    private final Map<String, Absence> absent = new LinkedHashMap<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+    private final Writer out = new Writer();
+    private boolean hasNews;
+    private long weighAtNs;
+    private boolean attends;
+    private boolean fed;
+    private long lagNs;
+    private long holdNs;
+    private long enrolAtNs;
+
+    public interface Watcher {
+        /** The server's listeners may lack every frame that came to this cell since the given time. */
+        void onAbsent(String server, long owedSinceNs);
+
+        void onPresent(String server);
+    }
+
+    /** A bridge's newest call. */
+    private static final class Call {
+        final Map<String, Long> owedSinceNs = new LinkedHashMap<>();
+        long heardNs;
+        long delayNs;
+    }
+
+    /** When the bridges first agreed on it, and last did. */
+    private static final class Absence {
+        final long firstNs;
+        long lastNs;
+        boolean told;
+
+        Absence(long firstNs) {
+            this.firstNs = firstNs;
+        }
+
+        /** A server is covered for as long again as it was away, so that a false alarm is short too. */
+        boolean isOver(long nowNs) {
+            return nowNs - lastNs >= Math.min(LONGEST_OVERLAP_NS, lastNs - firstNs + RollCall.ABSENT_AFTER_NS);
+        }
+    }
+
+    public Absences(Env env, Mesh mesh, String self) {
+        this.env = env;
+        this.mesh = mesh;
+        this.self = self;
+        mesh.on(Topic.ROLL, this::onCall);
+    }
+
+    public void watch(Watcher watcher) {
+        watchers.add(watcher);
+    }
+
+    public boolean isAbsent(String server) {
+        Absence absence = absent.get(server);
+        return absence != null && absence.told;
+    }
+
+    /** Whether it has been absent for so long that it is no use as a standby. */
+    public boolean isGone(String server) {
+        Absence absence = absent.get(server);
+        return absence != null && absence.lastNs - absence.firstNs >= GONE_AFTER_NS;
+    }
+
+    /** How long datagrams wait in this server's socket, going by the calls. It takes two, since one bridge may be slow. */
+    public long readDelayNs() {
+        long leastNs = calls.size() < 2 ? 0 : Long.MAX_VALUE;
+        for (Call call : calls.values()) {
+            leastNs = Math.min(leastNs, call.delayNs);
+        }
+        return leastNs;
+    }
+
+    /**
+     * What this server answers from now on.
+     *
+     * @param hasListeners if not, it leaves the roll, so that an idle cell calls none
+     * @param hasFeed if not, it stays silent
+     * @param newLagNs how much longer than usual it is to be waited for
+     * @param newHoldNs how long it may keep a frame before that lag
+     */
+    public void state(boolean hasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
+        attends = hasListeners;
+        fed = hasFeed;
+        lagNs = Math.min(newLagNs, GONE_AFTER_NS / 2); // a failover may wait this out twice
+        holdNs = newHoldNs;
+    }
+
+    /** Call it after reading the socket, so that a server that wakes from a pause acts on the newest calls alone. */
+    public void onTick(long nowNs) {
+        if (nowNs >= enrolAtNs) {
+            enrolAtNs = nowNs + ENROL_AGAIN_NS;
+            calls.values().removeIf(call -> nowNs - call.heardNs > ENROL_AGAIN_NS);
+            for (Link bridge : mesh.links(Role.BRIDGE)) {
+                if (attends && !calls.containsKey(bridge)) {
+                    answer(bridge, 0);
+                }
+            }
+        }
+        if (hasNews || (!absent.isEmpty() && nowNs >= weighAtNs)) {
+            hasNews = false;
+            weighAtNs = nowNs + RollCall.INTERVAL_NS;
+            weigh(nowNs);
+        }
+    }
+
+    private void onCall(Link bridge, Reader in) {
+        if (bridge.role() != Role.BRIDGE) {
+            throw new MalformedException("bridges call the roll");
+        }
+        long calledUs = in.varint();
+        answer(bridge, calledUs);
+        Call call = calls.computeIfAbsent(bridge, _ -> new Call());
+        call.heardNs = env.nowNs();
+        call.delayNs =
+                bridge.clock().isKnown() ? call.heardNs - bridge.clock().earliestLocalNs(calledUs, call.heardNs) : 0;
+        call.owedSinceNs.clear();
+        while (in.remaining() > 0) {
+            call.owedSinceNs.put(in.text(), call.heardNs - RollCall.readNs(in));
+            hasNews = true;
+        }
+    }
+
+    private void answer(Link bridge, long calledUs) {
+        if (!attends) {
+            bridge.send(out.clear().choice(Topic.ROLL));
+        } else if (fed) {
+            out.clear().choice(Topic.ROLL).varint(calledUs);
+            bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS));
+        }
+    }
+
+    private void weigh(long nowNs) {
+        Map<String, Long> agreed = null;
+        for (Call call : calls.values()) {
+            if (nowNs - call.heardNs < 2 * RollCall.INTERVAL_NS && !call.owedSinceNs.containsKey(self)) {
+                agreed = agreed == null ? new LinkedHashMap<>(call.owedSinceNs) : agreed;
+                agreed.keySet().retainAll(call.owedSinceNs.keySet());
+            }
+        }
+        if (agreed != null) {
+            agreed.forEach((server, owedSinceNs) -> {
+                Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs));
+                absence.lastNs = nowNs;
+                // A server that lags itself is patient with its neighbour: they may share the cause.
+                if (!absence.told && nowNs - absence.firstNs >= lagNs) {
+                    absence.told = true;
+                    env.counters().get("absences_total").increment();
+                    watchers.forEach(watcher -> watcher.onAbsent(server, owedSinceNs));
+                }
+            });
+        }
+        for (var each : new LinkedHashMap<>(absent).entrySet()) {
+            if (each.getValue().isOver(nowNs)) {
+                absent.remove(each.getKey());
+                if (each.getValue().told) {
+                    watchers.forEach(watcher -> watcher.onPresent(each.getKey()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package com.stagecast.relay.media.roll;
+
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * A bridge's roll call of the voice servers that have listeners. Each call carries the bridge's clock, and names those
+ * who have not echoed a recent one. An echo proves both directions and an empty socket, so a server that is dead, paused,
+ * deaf or slow is absent alike, and no clocks are compared.
+ *
+ * <pre>
+ * call   = ROLL | calledUs | (name | owedMs)...
+ * answer = ROLL | calledUs, or 0 to be put on the roll | lagMs | holdMs
+ * leave  = ROLL
+ * </pre>
+ */
+public final class RollCall {
+    /** Two calls may go unanswered, so a death is known in 36 to 54 ms. With a frame's 20, the gap stays under 80. */
+    static final long INTERVAL_NS = 18 * Timing.MS;
+
+    static final long ABSENT_AFTER_NS = INTERVAL_NS * 5 / 2;
+
+    /** By then its listeners have seats elsewhere. */
+    private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
+
+    private final Env env;
+    private final Map<Link, Answer> roll = new LinkedHashMap<>();
+    private final Writer out = new Writer();
+    private long callAtNs;
+
+    /** A server's newest answer. */
+    private static final class Answer {
+        long calledNs;
+        long lagNs;
+        long holdNs;
+    }
+
+    public RollCall(Env env) {
+        this.env = env;
+    }
+
+    public void onAnswer(Link from, Reader in) {
+        if (in.remaining() == 0) {
+            roll.remove(from);
+            return;
+        }
+        long nowNs = env.nowNs();
+        long calledNs = Math.min(in.varint(), nowNs / 1000) * 1000;
+        Answer answer = roll.get(from);
+        if (answer == null) {
+            answer = new Answer();
+            roll.put(from, answer);
+            calledNs = calledNs == 0 ? nowNs : calledNs;
+        }
+        if (calledNs > answer.calledNs) {
+            answer.calledNs = calledNs;
+            answer.lagNs = readNs(in);
+            answer.holdNs = readNs(in);
+        }
+    }
+
+    public long onTick() {
+        long nowNs = env.nowNs();
+        if (roll.isEmpty()) {
+            return Long.MAX_VALUE;
+        } else if (nowNs >= callAtNs) {
+            callAtNs = nowNs + INTERVAL_NS;
+            call(nowNs);
+        }
+        return callAtNs;
+    }
+
+    private void call(long nowNs) {
+        roll.values().removeIf(answer -> nowNs - answer.calledNs > FORGET_AFTER_NS);
+        out.clear().choice(Topic.ROLL).varint(nowNs / 1000);
+        roll.forEach((server, answer) -> {
+            long silentNs = nowNs - answer.calledNs;
+            if (silentNs > ABSENT_AFTER_NS + answer.lagNs) {
+                int length = out.length();
+                out.text(server.node()).varint((silentNs + answer.lagNs + answer.holdNs) / Timing.MS);
+                out.truncate(out.length() > Datagram.MAX_MESSAGE_BYTES ? length : out.length());
+            }
+        });
+        roll.keySet().forEach(server -> server.send(out));
+    }
+
+    static long readNs(Reader in) {
+        return Math.min(in.count() * Timing.MS, Timing.MAX_AGE_NS);
+    }
+}

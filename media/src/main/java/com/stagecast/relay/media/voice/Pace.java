@@ -1,0 +1,244 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.listen.AudioCipher;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * The server's one controller of load. Its state is a <i>step</i>, and each costs less of the CPU and the network than the
+ * one before, whether datagrams or bytes are short. Steps 1 to 6 bundle that many frames. Steps 7 to 12 shed: they send
+ * 6 frames in 7, then 6 in 8, and so on down to 2 in 8.
+ *
+ * <p>Its signal is how long audio waits, in this server or in the network that its listeners share. The step rises with
+ * the wait and falls when the load would fit a step lower. Admission and the patience that the server asks for follow.
+ */
+final class Pace {
+    /** Reached on load alone, before anything waits. */
+    static final int USUAL_FRAMES = 3;
+
+    /** Six frames hold audio back by 100 ms, which still leaves time to fail over. */
+    static final int MOST_FRAMES = 6;
+
+    /** 160 ms between datagrams, so that two in a row may come too late within a gap of 500 ms. */
+    private static final int LONGEST_CYCLE = 8;
+
+    private static final int LAST_STEP = 12;
+
+    /** Long enough for a step to show, in the load and in the wait. */
+    private static final long ROUND_NS = 120 * Timing.MS;
+
+    /** What a pass over a busy server's listeners takes, with a hiccup. */
+    private static final long USUAL_WAIT_NS = 40 * Timing.MS;
+
+    /** Above a phone link's jitter. */
+    private static final long USUAL_QUEUE_NS = 60 * Timing.MS;
+
+    private static final double TIGHT_LOAD = 0.7;
+    private static final double EASY_LOAD = 0.55;
+    private static final double FULL_LOAD = 0.95;
+
+    /** Leaves time for the claims and handshakes that a lost neighbour brings with its listeners. */
+    private static final double ADMIT_BELOW_LOAD = 0.8;
+
+    /** Longer than a pause for breath, in which any server is idle. */
+    private static final long MEMORY_NS = 3 * Timing.SECOND;
+
+    private final int leastStep;
+    private final int usualStep;
+    private final Counter gauge;
+    private final Counter overruns;
+    private int step;
+    private int overrunStep;
+    private double cpu;
+    private double load; // the same, smoothed
+    private double frameBytes;
+    private boolean rush;
+    private long waitNs;
+    private long lastWaitNs;
+    private long lastQueueNs;
+    private long roundNs;
+    private long raisedNs;
+    private long calmSinceNs;
+    private long overrunNs = Long.MIN_VALUE / 2;
+    private long fullUntilNs;
+    private long nowNs;
+
+    Pace(Counters counters, VoiceOptions options) {
+        leastStep = Math.max(1, options.framesPerDatagram());
+        usualStep = options.framesPerDatagram() == 0 ? USUAL_FRAMES : leastStep;
+        gauge = counters.get("frames_per_datagram");
+        overruns = counters.get("network_overruns_total");
+        setStep(leastStep);
+    }
+
+    /** Of how many frames in a row {@link #kept} are sent. */
+    int cycle() {
+        return Math.min(step, LONGEST_CYCLE);
+    }
+
+    /** Leaving frames out of a datagram saves the network's bytes, and nothing of the CPU. */
+    int kept() {
+        return wasCongested() ? kept(step) : Math.max(kept(step), Math.min(cycle(), fit()));
+    }
+
+    boolean sheds() {
+        return step > MOST_FRAMES;
+    }
+
+    /** How much later than usual audio has lately left. Listeners and bridges are told to allow for it. */
+    long lagNs() {
+        return Math.clamp(Math.max(waitNs, lastWaitNs) - USUAL_WAIT_NS / 2, 0, Timing.MAX_AGE_NS / 2);
+    }
+
+    /** Whether a wave that has waited this long is late. */
+    static boolean isLate(long waitedNs) {
+        return waitedNs > USUAL_WAIT_NS;
+    }
+
+    /** Whether work that can wait should. */
+    boolean isTight() {
+        return Math.max(cpu, load) > TIGHT_LOAD;
+    }
+
+    /** Whether listeners should do without repairs. */
+    boolean isBusy() {
+        return sheds() || isCongested() || isLate(lagNs());
+    }
+
+    /** Whether the network is full, which explains a listener's doubts and has no room for a second stream. */
+    boolean isCongested() {
+        return nowNs - overrunNs < MEMORY_NS;
+    }
+
+    /** Whether a newcomer would harm those who are seated, now or after the loss of a machine. */
+    boolean isFull() {
+        return nowNs < fullUntilNs;
+    }
+
+    /** Audio has waited this long, to be read or to be sent. */
+    void onWait(long waitedNs) {
+        waitNs = Math.max(waitNs, waitedNs);
+    }
+
+    void onFramesSent(int bytesEach, int listeners) {
+        frameBytes += (bytesEach - frameBytes) * listeners / (2.0 * Wave.CAPACITY);
+    }
+
+    /** More want to join than there is time for. Whatever a larger bundle saves is theirs. */
+    void onRush() {
+        rush = true;
+    }
+
+    /**
+     * Call it every {@link Seats#STEP_NS}.
+     *
+     * @param newCpu the share of the last moments for which the busiest thread had work
+     * @param queueNs how long audio waits in the network, for most listeners
+     * @param growth by what factor the loss of the worst machine would multiply the listeners
+     */
+    void adapt(double newCpu, long queueNs, double growth, long timeNs) {
+        long elapsedNs = Math.min(timeNs - nowNs, ROUND_NS);
+        nowNs = timeNs;
+        cpu = newCpu;
+        load += (cpu - load) * (double) elapsedNs / (2 * ROUND_NS);
+        if (queueNs > USUAL_QUEUE_NS) {
+            overruns.add(isCongested() ? 0 : 1);
+            overrunStep = nowNs - overrunNs > ROUND_NS ? step : overrunStep;
+            overrunNs = nowNs;
+        }
+        int wanted = nowNs - raisedNs >= ROUND_NS ? wanted(queueNs) : step;
+        if (wanted > step) {
+            raisedNs = nowNs;
+            setStep(wanted);
+        } else if ((isLate(waitNs) && !sheds()) || queueNs > USUAL_QUEUE_NS || !wouldFitOneLower()) {
+            calmSinceNs = nowNs;
+        } else if (nowNs - calmSinceNs >= calmNeededNs()) {
+            setStep(step - 1);
+        }
+        if (nowNs == raisedNs || nowNs - roundNs >= ROUND_NS) {
+            endRound(queueNs);
+        }
+        if (sheds() || (step == MOST_FRAMES && isCongested()) || leastLoad() * growth > ADMIT_BELOW_LOAD) {
+            // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
+            fullUntilNs = Math.min(nowNs + MEMORY_NS, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
+        }
+    }
+
+    private int wanted(long queueNs) {
+        // What is draining needs no help. One long wait may be a hiccup, which a server with slack makes up.
+        long queueExcessNs = queueNs < lastQueueNs ? 0 : queueNs - USUAL_QUEUE_NS;
+        boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && load > (ADMIT_BELOW_LOAD + FULL_LOAD) / 2;
+        long waitExcessNs = waitNs < lastWaitNs ? 0 : (hasNoSlack ? waitNs : lastWaitNs) - USUAL_WAIT_NS;
+        if (step >= MOST_FRAMES) {
+            // Loss alone sheds nothing: it may be this server's own fault, or that of every phone.
+            boolean queued = queueExcessNs > 0 && queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS;
+            boolean behind = waitExcessNs > 0 && load > FULL_LOAD;
+            return Math.min(LAST_STEP, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
+        } else if (queueExcessNs > 0) {
+            return MOST_FRAMES; // the network's queue is reported late, and has grown meanwhile
+        } else if (waitExcessNs > 0) {
+            return Math.min(MOST_FRAMES, step + steps(waitExcessNs));
+        }
+        boolean isShort =
+                (step < usualStep && cpu > TIGHT_LOAD) || (usualStep >= USUAL_FRAMES && rush && cpu > EASY_LOAD);
+        return isShort ? step + 1 : step;
+    }
+
+    private static int steps(long excessNs) {
+        return (int) Math.ceilDiv(excessNs, USUAL_WAIT_NS);
+    }
+
+    /** The distance between this bound and the one for rising stops the step from flapping. */
+    private boolean wouldFitOneLower() {
+        double bound = step <= usualStep ? EASY_LOAD : sheds() ? 1 : FULL_LOAD;
+        return step > leastStep && load * cost(step - 1) < bound * cost(step);
+    }
+
+    /** The dearer a step is to listeners, the sooner it is left. Only trying shows whether the network has room again. */
+    private long calmNeededNs() {
+        boolean probes = step - 1 <= overrunStep && wasCongested();
+        return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * ROUND_NS;
+    }
+
+    /** What the load would be with as many frames in a datagram as may be, and as fit. */
+    private double leastLoad() {
+        return load * cost(MOST_FRAMES) / cost(Math.min(step, MOST_FRAMES));
+    }
+
+    /** Datagrams for each frame that is spoken, at a step. */
+    private double cost(int at) {
+        int fit = fit();
+        return at <= MOST_FRAMES
+                ? 1.0 / Math.min(at, fit)
+                : (double) Math.ceilDiv(kept(at), fit) / Math.min(at, LONGEST_CYCLE);
+    }
+
+    /** How many frames of the usual size a datagram holds. */
+    private int fit() {
+        return Math.max(1, (int) (AudioCipher.MAX_BODY_BYTES / Math.max(1, frameBytes)));
+    }
+
+    private boolean wasCongested() {
+        return nowNs - overrunNs < 4 * MEMORY_NS;
+    }
+
+    private static int kept(int at) {
+        return Math.min(at, MOST_FRAMES) - Math.max(0, at - LONGEST_CYCLE);
+    }
+
+    private void endRound(long queueNs) {
+        lastWaitNs = waitNs;
+        lastQueueNs = queueNs;
+        waitNs = 0;
+        rush = false;
+        roundNs = nowNs;
+    }
+
+    private void setStep(int next) {
+        step = next;
+        calmSinceNs = nowNs;
+        gauge.set(Math.min(step, MOST_FRAMES));
+    }
+}

@@ -1,0 +1,185 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.Failover.Grade;
+
+/** What one server's audio has shown of that server and of the way from it, and how long its next is waited for. */
+final class Reception {
+    /** On a clean link of up to 20 ms: a 35 ms promise, this, and a round trip to the standby come to 80 ms. */
+    private static final long LEAST_SLACK_NS = 25 * Timing.MS;
+
+    /** The wait and the round trip to the standby fit in this, which leaves 100 of the promised 500 ms for jitter. */
+    private static final long LONGEST_DETOUR_NS = 400 * Timing.MS;
+
+    /** The cell notices a death without us, so a nearly full server can be given this much, rather than all ask for help. */
+    private static final long HICCUP_NS = 60 * Timing.MS;
+
+    /** How long a lost datagram counts against a server, and how far behind the other it may be. */
+    private static final long FLAW_NS = 100 * Timing.MS;
+
+    /** The quickest transit and the longest queue are forgotten at this rate, which outruns any clock's drift. */
+    private static final int FORGET_DIVISOR = 200;
+
+    /** The share of frames lost is a mean over about this many. */
+    private static final int LOSS_FRAMES = 32;
+
+    /** More loss than a phone has for long. */
+    private static final double STRAINING_LOSS = 0.06;
+
+    /** The last frame that this server has sent or announced, in time or not. */
+    Mark seen = Mark.NONE;
+
+    private long stampUs;
+    private long audioNs;
+    private long promisedByNs;
+    private long overdueNs = Long.MAX_VALUE;
+    private long promiseNs;
+    private long holdNs;
+    private long ageNs;
+    private long missedNs;
+    private long quickestNs = Long.MAX_VALUE;
+    private long queueNs;
+    private long longestQueueNs;
+    private double lostShare;
+    private boolean playing;
+    private boolean feedAlive = true;
+    private boolean busy;
+    private boolean tight;
+
+    /** Whether a frame would reach us from this server now, as far as can be told. */
+    boolean isSound(long nowNs) {
+        return feedAlive && nowNs < promisedByNs;
+    }
+
+    /** Whether it keeps its promises, and says that it has no feed. */
+    boolean isUnfed(long nowNs) {
+        return !feedAlive && nowNs < promisedByNs;
+    }
+
+    /** Whether it is sending us every frame, as a standby does only while it covers. */
+    boolean isPlaying(long nowNs) {
+        return playing && nowNs - audioNs < Timing.MAX_AGE_NS;
+    }
+
+    /** Whether it has lately said that it is busy. */
+    boolean isBusy(long nowNs) {
+        return busy && nowNs - audioNs < Timing.SECOND;
+    }
+
+    /** Whether it has lately sent anything, and had time to spare. */
+    boolean isHelpful(long nowNs) {
+        return !busy && nowNs - audioNs < Timing.SECOND;
+    }
+
+    boolean isLosing() {
+        return lostShare > STRAINING_LOSS;
+    }
+
+    boolean isTight() {
+        return tight;
+    }
+
+    /** Whether any datagram has come in time. */
+    boolean hasSounded() {
+        return promiseNs != 0;
+    }
+
+    Grade grade(Reception other, long nowNs) {
+        if (!isSound(nowNs)) {
+            return Grade.FAILING;
+        }
+        boolean behind = other.isSound(nowNs) && ageNs - holdNs - other.ageNs > FLAW_NS;
+        return behind || nowNs - missedNs < FLAW_NS ? Grade.FLAWED : Grade.WHOLE;
+    }
+
+    /** Whether its next datagram is missing on a link that loses them. It is asked again before its standby is. */
+    boolean isOverdue(long nowNs) {
+        return nowNs >= overdueNs && nowNs < promisedByNs;
+    }
+
+    /** When it next turns overdue or breaks its promise. */
+    long dueNs(long nowNs) {
+        return nowNs >= promisedByNs
+                ? Long.MAX_VALUE
+                : nowNs < overdueNs ? Math.min(overdueNs, promisedByNs) : promisedByNs;
+    }
+
+    long promisedByNs() {
+        return promisedByNs;
+    }
+
+    /** How long it may keep a frame back to bundle it. */
+    long holdNs() {
+        return holdNs;
+    }
+
+    /** How long its audio waits on the way. Loss counts too, since a shallow queue shows as nothing else. */
+    int strainMs() {
+        long fromLossMs = isLosing() ? Request.MOST_STRAIN_FROM_LOSS_MS : 0;
+        return (int) Math.min(Short.MAX_VALUE, Math.max(queueNs / Timing.MS, fromLossMs));
+    }
+
+    /** A server that has just seated us is waited for until then. */
+    void expectBy(long timeNs) {
+        promisedByNs = timeNs;
+    }
+
+    /** What it sent to our old address says nothing about the link. */
+    void onNewAddress() {
+        playing = false;
+    }
+
+    /** Frames that it sent came, or never did. The second count is a difference of sequences, which may have jumped. */
+    void count(int came, long missed, long nowNs) {
+        if (missed > 0) {
+            missedNs = nowNs;
+            lostShare += (1 - lostShare) * (double) Math.min(missed, LOSS_FRAMES / 4) / LOSS_FRAMES;
+        }
+        lostShare -= lostShare * Math.min(Math.max(1, came), LOSS_FRAMES) / LOSS_FRAMES;
+    }
+
+    /** The newest frame of a datagram was this old. */
+    void onFrameAge(long newAgeNs) {
+        ageNs = newAgeNs;
+    }
+
+    /**
+     * Notes an audio datagram. One that was overtaken or replayed says nothing of the present.
+     *
+     * @param lossy whether silence on this link is more likely a burst of loss than a server's fault
+     */
+    void onAudio(AudioHead head, long datagramStampUs, boolean inTime, boolean lossy, long rttNs, long nowNs) {
+        if (datagramStampUs <= stampUs) {
+            return;
+        }
+        measureQueue(nowNs - datagramStampUs * 1000, nowNs - audioNs);
+        stampUs = datagramStampUs;
+        audioNs = nowNs;
+        playing = head.nextMs() > 0;
+        busy = head.busy();
+        tight = head.tight();
+        if (inTime && playing) {
+            feedAlive = head.feedAlive();
+            holdNs = head.holdMs() * Timing.MS;
+            promiseNs = head.nextMs() * Timing.MS;
+            long slackNs = Math.max(LEAST_SLACK_NS, 15 * Timing.MS + rttNs / 2);
+            boolean unsteady = lossy || longestQueueNs > LEAST_SLACK_NS / 2;
+            long wantedNs = unsteady || busy ? LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
+            // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
+            long leastNs = (head.lull() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
+            promisedByNs = nowNs + Math.max(leastNs, Math.min(wantedNs, LONGEST_DETOUR_NS - rttNs));
+            overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;
+        }
+    }
+
+    /** A transit is offset by the two clocks' difference, which cancels out. */
+    private void measureQueue(long transitNs, long elapsedNs) {
+        long forgottenNs = elapsedNs / FORGET_DIVISOR;
+        quickestNs = quickestNs == Long.MAX_VALUE ? transitNs : Math.min(transitNs, quickestNs + forgottenNs);
+        queueNs = transitNs - quickestNs;
+        longestQueueNs = Math.max(Math.min(queueNs, FLAW_NS), longestQueueNs - forgottenNs);
+    }
+}
