@@ -32,6 +32,11 @@ Listeners are not counted that way: two counts would disagree. `cluster drain --
 
 It took the largest room with a floor holder, whether or not they spoke. It now prefers a room of which its server has frames. A server has none of a room that it does not carry, so the rest are tried in turn.
 
+## What listeners hear
+
+Only a listener knows its gaps, so it adds a few bytes to the ping that it sends anyway. Sending each report once would lose the worst ones, since pings are lost when audio is.
+So a report is repeated until a ping is answered, and a seat keeps one byte to count it once. A report whose answer dies with its server is counted again by the next.
+
 ## Measured
 
-One walk of [the checklist](../docs/show-day.md) on a local cluster of seven nodes on three cores, with ffmpeg by WHIP and Prometheus 2.42. After the encoder was killed, the webhook had `speaker_lost` in 2.4 s, the console showed dead air in 2.4 s, and `DeadAir` fired in 13.7 s.
+Two walks of [the checklist](../docs/show-day.md) on a local cluster of seven nodes on three cores, with ffmpeg by WHIP and Prometheus 2.42. After the encoder was killed, the webhook had `speaker_lost` and the console showed dead air in 2.4 s both times, and `DeadAir` fired in 13.7 and 9.2 s. `SpeakerSilent` fired 40 s after a speaker with a stalled pipe was started.

@@ -47,6 +47,7 @@ final class RemoteListeners implements Guests {
     final Seats seats;
     final Pace pace;
     final Panel panel;
+    final Experiences experiences;
     final Standbys standbys;
     final AddressChecks addressChecks;
 
@@ -81,6 +82,7 @@ final class RemoteListeners implements Guests {
             Standbys standbys,
             Door door) {
         this.env = context.env();
+        experiences = new Experiences(env.counters());
         this.catalog = catalog;
         this.admission = admission;
         this.seats = seats;

@@ -2,10 +2,12 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Experience;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
@@ -53,6 +55,7 @@ final class RemoteSeat extends Seat {
     private String behind = NOBODY;
     private boolean drawnForPanel;
     private boolean wantsRepeats;
+    private byte reportSerial;
 
     /** When the hello came, and what a repeat of it is told. */
     private record Greeting(long helloNs, Reply answer) {}
@@ -180,6 +183,11 @@ final class RemoteSeat extends Seat {
         pingOffsetNs = nowNs - ping.askedNs();
         leaseEndNs = nowNs + LEASE_NS;
         wantsRepeats = ping.wantsRepeats();
+        Experience report = ping.experience();
+        if (report != null && (byte) report.serial() != reportSerial && !participant.equals(CanaryState.PARTICIPANT)) {
+            reportSerial = (byte) report.serial();
+            server.experiences.add(report);
+        }
         behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
         boolean takesOver = ping.wantsSeat() && state() == State.STANDING_BY;
         if (takesOver) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.protocol.listen;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /** What a listener says on its session with a voice server. Any of it may be lost, and is safe to repeat. */
 public sealed interface Request {
@@ -25,18 +26,31 @@ public sealed interface Request {
      * @param avoid the name of a server that has just failed it, or empty
      * @param strainMs how much longer than the quickest its last audio took, or as much for the share that was lost;
      *     a client may leave it out
+     * @param experience for the operators; a client may leave it out too
      */
-    record Ping(long askedNs, boolean wantsSeat, boolean wantsRepeats, String other, String avoid, int strainMs)
+    record Ping(
+            long askedNs,
+            boolean wantsSeat,
+            boolean wantsRepeats,
+            String other,
+            String avoid,
+            int strainMs,
+            @Nullable Experience experience)
             implements Request {
+        public Ping(long askedNs, boolean wantsSeat, boolean wantsRepeats, String other, String avoid, int strainMs) {
+            this(askedNs, wantsSeat, wantsRepeats, other, avoid, strainMs, null);
+        }
+
         @Override
         public Writer write(Writer out) {
-            return out.u8(1)
+            out.u8(1)
                     .varint(askedNs)
                     .bool(wantsSeat)
                     .bool(wantsRepeats)
                     .text(other)
                     .text(avoid)
                     .varint(strainMs);
+            return experience == null ? out : experience.write(out);
         }
     }
 
@@ -110,7 +124,14 @@ public sealed interface Request {
     static Request read(Reader in) {
         return switch (in.u8()) {
             case 1 ->
-                new Ping(in.varint(), in.bool(), in.bool(), in.text(), in.text(), in.remaining() == 0 ? 0 : in.count());
+                new Ping(
+                        in.varint(),
+                        in.bool(),
+                        in.bool(),
+                        in.text(),
+                        in.text(),
+                        in.remaining() == 0 ? 0 : in.count(),
+                        in.remaining() == 0 ? null : Experience.read(in));
             case 2 -> new Resend(Mark.read(in), Mark.read(in));
             case 3 -> new Cover(Mark.read(in), in.remaining() == 0 ? 0 : in.u64());
             case 4 -> new Rest();

@@ -2,6 +2,7 @@ package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
 
 /**
  * Tells the waits that a listener suffers from the silences that a speaker chooses. Frames show a wait only once it is
@@ -9,15 +10,20 @@ import com.stagecast.relay.protocol.wire.Frame;
  */
 final class Gaps {
     private static final long NO_OUTAGE = Long.MAX_VALUE;
+    private static final long NEVER = Long.MAX_VALUE;
 
+    private final long startedNs;
     private SpeakerState said = SpeakerState.UNKNOWN;
     private long lastSoundNs;
     private long wellNs;
     private long outageSinceNs = NO_OUTAGE;
     private long longestNs;
-    private boolean hasPlayed;
+    private long recentNs;
+    private long firstWordNs = NEVER;
+    private long firstPlayedNs = NEVER;
 
     Gaps(long nowNs) {
+        startedNs = nowNs;
         lastSoundNs = nowNs;
     }
 
@@ -30,6 +36,7 @@ final class Gaps {
             wellNs = nowNs;
         }
         said = word;
+        firstWordNs = Math.min(firstWordNs, nowNs);
     }
 
     void onCutOff() {
@@ -46,14 +53,14 @@ final class Gaps {
     void onPlayed(long nowNs) {
         endOutage(nowNs);
         lastSoundNs = nowNs;
-        hasPlayed = true;
+        firstPlayedNs = Math.min(firstPlayedNs, nowNs);
     }
 
     /** Call it before {@link #onPlayed}, for a frame of the same take as the last one played. */
     void onNextInTake(Frame last, Frame next, long nowNs) {
         long spokenNs = (next.sequence() - last.sequence()) * next.durationUs() * 1000L;
         long silenceNs = Math.max(0, next.captureNs() - last.captureNs() - spokenNs);
-        longestNs = Math.max(longestNs, nowNs - lastSoundNs - silenceNs);
+        note(nowNs - lastSoundNs - silenceNs);
     }
 
     SpeakerState speaker() {
@@ -68,14 +75,32 @@ final class Gaps {
         return outageSinceNs == NO_OUTAGE ? longestNs : Math.max(longestNs, nowNs - outageSinceNs);
     }
 
+    /** The longest of those that have ended since the last call. */
+    long takeRecentNs() {
+        long takenNs = recentNs;
+        recentNs = 0;
+        return takenNs;
+    }
+
+    /** The wait for the first frame or, in a silent room, for the first word of it. 0 while neither is over. */
+    long firstAudioNs(long nowNs) {
+        boolean wasSilent = Math.min(firstPlayedNs, nowNs) - Timing.MAX_AGE_NS > firstWordNs;
+        return wasSilent ? firstWordNs - startedNs : firstPlayedNs == NEVER ? 0 : firstPlayedNs - startedNs;
+    }
+
     private void startOutage(long sinceNs) {
-        if (hasPlayed && outageSinceNs == NO_OUTAGE) {
+        if (firstPlayedNs != NEVER && outageSinceNs == NO_OUTAGE) {
             outageSinceNs = Math.max(sinceNs, lastSoundNs);
         }
     }
 
     private void endOutage(long nowNs) {
-        longestNs = longestNs(nowNs);
+        note(outageSinceNs == NO_OUTAGE ? 0 : nowNs - outageSinceNs);
         outageSinceNs = NO_OUTAGE;
+    }
+
+    private void note(long gapNs) {
+        longestNs = Math.max(longestNs, gapNs);
+        recentNs = Math.max(recentNs, gapNs);
     }
 }

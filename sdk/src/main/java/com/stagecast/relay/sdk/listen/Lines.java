@@ -19,6 +19,7 @@ final class Lines {
     /** A member of the server's panel reports a change of this much at once. */
     private static final int NEWS_MS = 25;
 
+    final Reports reports;
     private final Gate gate;
     private @Nullable Line server;
     private @Nullable Line standby;
@@ -33,6 +34,7 @@ final class Lines {
 
     Lines(Gate gate) {
         this.gate = gate;
+        reports = new Reports(gate);
     }
 
     @Nullable
@@ -213,7 +215,10 @@ final class Lines {
             Line.Urgency urgency = onPanel && line.heard.isLosing() && line.heard.isPlaying(nowNs)
                     ? Line.Urgency.NEWS
                     : covered ? Line.Urgency.COVERED : Line.Urgency.USUAL;
-            line.ping(new Request.Ping(nowNs, true, wantsRepeats, name, failed, reportedMs), urgency, nowNs);
+            line.ping(
+                    new Request.Ping(nowNs, true, wantsRepeats, name, failed, reportedMs, reports.forPing(nowNs)),
+                    urgency,
+                    nowNs);
         }
         return line.onTick();
     }

@@ -251,6 +251,7 @@ public final class ListenerMachine implements Machine {
         line.onPong(pong, nowNs);
         if (line == lines.server()) {
             lines.setOnPanel(pong.onPanel());
+            lines.reports.onPong(pong.askedNs());
             onAdvice(pong.standby(), nowNs);
         }
     }

@@ -2,9 +2,12 @@ package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricMetadata;
@@ -16,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Turns counters into Prometheus's text format. A counter's own label is {@code kind} unless it is listed here. */
@@ -41,12 +45,34 @@ final class Metrics {
             writer.write(
                     text,
                     new MetricSnapshots(families.entrySet().stream()
-                            .map(family -> snapshot(family.getKey(), family.getValue()))
+                            .filter(family -> !family.getKey().endsWith(Histogram.SUM))
+                            .map(family -> family.getKey().endsWith(Histogram.BUCKET)
+                                    ? histogram(family.getKey(), families)
+                                    : snapshot(family.getKey(), family.getValue()))
                             .toList()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return Response.of(200, writer.getContentType(), text.toByteArray());
+    }
+
+    private static MetricSnapshot histogram(String buckets, Map<String, Map<Labels, Long>> families) {
+        String name = buckets.substring(0, buckets.length() - Histogram.BUCKET.length());
+        HistogramSnapshot.Builder family = HistogramSnapshot.builder().name("stagecast_" + name);
+        families.getOrDefault(name + Histogram.SUM, Map.of()).forEach((labels, sum) -> {
+            ClassicHistogramBuckets.Builder counts = ClassicHistogramBuckets.builder();
+            families.getOrDefault(buckets, Map.of()).forEach((bucket, count) -> {
+                if (Objects.equals(bucket.get("role"), labels.get("role"))) {
+                    counts.bucket(Double.parseDouble(bucket.get("kind")), count);
+                }
+            });
+            family.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .labels(labels)
+                    .classicHistogramBuckets(counts.build())
+                    .sum(sum.doubleValue())
+                    .build());
+        });
+        return family.build();
     }
 
     private static MetricSnapshot snapshot(String counter, Map<Labels, Long> values) {
