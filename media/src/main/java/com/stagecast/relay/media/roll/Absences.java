@@ -47,7 +47,8 @@ public final class Absences {
         /** The server's listeners may lack every frame that came to this cell since the given time. */
         void onAbsent(String server, long owedSinceNs);
 
-        void onPresent(String server);
+        /** If it has restarted meanwhile, it has forgotten its listeners. */
+        void onPresent(String server, boolean restarted);
     }
 
     /** A bridge's newest call. */
@@ -60,10 +61,12 @@ public final class Absences {
     /** When the bridges first agreed on it, and last did. */
     private static final class Absence {
         final long firstNs;
+        final int sessions;
         long lastNs;
         boolean told;
 
-        Absence(long firstNs) {
+        Absence(long firstNs, int sessions) {
+            this.sessions = sessions;
             this.firstNs = firstNs;
         }
 
@@ -163,6 +166,14 @@ public final class Absences {
         }
     }
 
+    /** A server that starts dials its peers as soon as it has heard from a bridge. */
+    private int sessionsWith(String server) {
+        return mesh.links(Role.VOICE).stream()
+                .filter(link -> link.node().equals(server))
+                .mapToInt(Link::sessions)
+                .sum();
+    }
+
     private void weigh(long nowNs) {
         Map<String, Long> agreed = null;
         for (Call call : calls.values()) {
@@ -173,7 +184,7 @@ public final class Absences {
         }
         if (agreed != null) {
             agreed.forEach((server, owedSinceNs) -> {
-                Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs));
+                Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs, sessionsWith(server)));
                 absence.lastNs = nowNs;
                 // A server that lags itself is patient with its neighbour: they may share the cause.
                 if (!absence.told && nowNs - absence.firstNs >= lagNs) {
@@ -187,7 +198,8 @@ public final class Absences {
             if (each.getValue().isOver(nowNs)) {
                 absent.remove(each.getKey());
                 if (each.getValue().told) {
-                    watchers.forEach(watcher -> watcher.onPresent(each.getKey()));
+                    watchers.forEach(watcher ->
+                            watcher.onPresent(each.getKey(), sessionsWith(each.getKey()) != each.getValue().sessions));
                 }
             }
         }

@@ -96,9 +96,9 @@ final class Broadcast {
         fanOut.enqueue(wave, nowNs);
     }
 
-    /** Ends that, except for those who have asked for cover meanwhile. */
-    void stop(Wave wave, long nowNs) {
-        List.copyOf(wave.seats).forEach(seat -> seat.keepPlayingIfAsked(nowNs));
+    /** Ends that, except for those who have asked for cover meanwhile, or whom their server has forgotten. */
+    void stop(Wave wave, boolean forgotten, long nowNs) {
+        List.copyOf(wave.seats).forEach(seat -> seat.onWaveStops(forgotten, nowNs));
         wave.plays = false;
         playing.remove(wave);
     }
@@ -166,7 +166,7 @@ final class Broadcast {
             from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
         }
         // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
-        writeHead(promiseNs, from, from <= owed && !wave.skips, nowNs);
+        writeHead(wave.standsBy(), promiseNs, from, from <= owed && !wave.skips, nowNs);
         long next = fanOut.send(fanOut.all(wave), wave.seats.size(), roomKey, backlog, from, end);
         if (next > from) {
             advance(wave, next, from - owed, next - from);
@@ -197,6 +197,17 @@ final class Broadcast {
         return sendTo(seat, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, nowNs);
     }
 
+    /** The mark after which only the newest frame comes. */
+    Mark beforeNewest() {
+        return backlog.before(backlog.end() - 1);
+    }
+
+    /** Whether all the frames after a mark are still kept. */
+    boolean reachesBackTo(Mark mark) {
+        return backlog.after(mark) > backlog.start()
+                || !backlog.before(backlog.start()).equals(Mark.NONE);
+    }
+
     private int sendTo(RemoteSeat seat, long from, long to, long nowNs) {
         Wave wave = seat.wave;
         long promiseNs = wave == null || !wave.plays ? 0 : Math.max(1, wave.dueNs - nowNs);
@@ -204,7 +215,7 @@ final class Broadcast {
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
-            writeHead(promiseNs, next, next != backlog.start(), nowNs);
+            writeHead(wave != null && wave.standsBy(), promiseNs, next, next != backlog.start(), nowNs);
             next = fanOut.send(fanOut.only(seat), 1, roomKey, backlog, next, to);
             datagrams++;
         } while (next < to);
@@ -231,10 +242,10 @@ final class Broadcast {
     }
 
     /** If the frames from {@code from} on are chained, a listener waits for the one before them. */
-    private void writeHead(long promiseNs, long from, boolean chained, long nowNs) {
+    private void writeHead(boolean unasked, long promiseNs, long from, boolean chained, long nowNs) {
         AudioHead.write(
                 fanOut.startBody(),
-                AudioHead.flags(feedAlive, speaker, pace.isBusy(), pace.isTight(), isLull(nowNs)),
+                AudioHead.flags(feedAlive, speaker, pace.isBusy(), pace.isTight(), isLull(nowNs), unasked),
                 promiseNs == 0 ? 0 : ms(promiseNs + pace.lagNs()),
                 ms(holdNs()),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),

@@ -92,8 +92,9 @@ final class RemoteSeat extends Seat {
         }
     }
 
-    /** Its wave is about to stop. */
-    void keepPlayingIfAsked(long nowNs) {
+    /** One whom its server has forgotten is played to for long enough to take a seat here. */
+    void onWaveStops(boolean forgotten, long nowNs) {
+        coverEndNs = forgotten ? nowNs + 2 * COVER_NS : coverEndNs;
         if (nowNs < coverEndNs) {
             place("", nowNs);
         }
@@ -228,7 +229,11 @@ final class RemoteSeat extends Seat {
         } else {
             coverEndNs = nowNs + COVER_NS;
             place(nowNs);
-            catchUp(after, Mark.LAST, nowNs);
+            // After a longer silence, most of what is kept would come too late.
+            catchUp(
+                    audience.broadcast.reachesBackTo(after) ? after : audience.broadcast.beforeNewest(),
+                    Mark.LAST,
+                    nowNs);
             server.env.counters().get("covers_total").increment();
         }
     }

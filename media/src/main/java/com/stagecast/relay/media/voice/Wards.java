@@ -38,8 +38,8 @@ final class Wards implements Absences.Watcher {
     }
 
     @Override
-    public void onPresent(String server) {
-        wavesOf(server).forEach(wave -> wave.broadcast.stop(wave, env.nowNs()));
+    public void onPresent(String server, boolean restarted) {
+        wavesOf(server).forEach(wave -> wave.broadcast.stop(wave, restarted, env.nowNs()));
     }
 
     private List<Wave> wavesOf(String server) {

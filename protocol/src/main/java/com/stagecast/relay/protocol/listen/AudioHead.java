@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param busy whether the server has no time to spare, so that a listener should do without it if it can
  * @param tight whether the server is nearly full, so that what can wait should be spread out
  * @param lull whether nobody has spoken for a while, so that only slow beacons come
+ * @param unasked whether this is a standby that plays because the cell misses the listener's server
  * @param nextMs the server sends again within this time; 0 from a standby that promises nothing
  * @param holdMs how long the server may keep a frame back, to bundle it
  * @param previous the server's last frame before these, or {@link Mark#NONE} if that is not worth waiting for. A hole
@@ -22,6 +23,7 @@ public record AudioHead(
         boolean busy,
         boolean tight,
         boolean lull,
+        boolean unasked,
         int nextMs,
         int holdMs,
         Mark previous) {
@@ -30,20 +32,29 @@ public record AudioHead(
     private static final int SPEAKER_SHIFT = 2;
     private static final int LULL = 16;
     private static final int TIGHT = 32;
+    private static final int UNASKED = 64;
     private static final SpeakerState[] SPEAKER_STATES = SpeakerState.values();
 
     /** No server is waited for longer than this, whatever it says. */
     private static final int MOST_MS = 400;
 
     public void write(Writer out) {
-        write(out, flags(feedAlive, speaker, busy, tight, lull), nextMs, holdMs, previous.grant(), previous.sequence());
+        write(
+                out,
+                flags(feedAlive, speaker, busy, tight, lull, unasked),
+                nextMs,
+                holdMs,
+                previous.grant(),
+                previous.sequence());
     }
 
-    public static int flags(boolean feedAlive, SpeakerState speaker, boolean busy, boolean tight, boolean lull) {
+    public static int flags(
+            boolean feedAlive, SpeakerState speaker, boolean busy, boolean tight, boolean lull, boolean unasked) {
         return (feedAlive ? FEED_ALIVE : 0)
                 | (busy ? BUSY : 0)
                 | (speaker.ordinal() << SPEAKER_SHIFT)
                 | (tight ? TIGHT : 0)
+                | (unasked ? UNASKED : 0)
                 | (lull ? LULL : 0);
     }
 
@@ -62,6 +73,7 @@ public record AudioHead(
                 (flags & BUSY) != 0,
                 (flags & TIGHT) != 0,
                 (flags & LULL) != 0,
+                (flags & UNASKED) != 0,
                 readMs(in),
                 readMs(in),
                 Mark.read(in));

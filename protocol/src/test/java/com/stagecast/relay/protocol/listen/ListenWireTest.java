@@ -47,7 +47,7 @@ class ListenWireTest {
                         new Request.Leave())
                 .forEach(request -> check(request, Request::write, Request::read));
         check(
-                new AudioHead(true, SpeakerState.LOST, true, false, true, 35, 0, MARK),
+                new AudioHead(true, SpeakerState.LOST, true, false, true, true, 35, 0, MARK),
                 AudioHead::write,
                 AudioHead::read);
         check(new JoinRequest("a.b.c", new byte[3]), (join, out) -> out.raw(join.toBytes()), JoinRequest::read);

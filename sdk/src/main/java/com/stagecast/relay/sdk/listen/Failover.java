@@ -65,6 +65,9 @@ final class Failover {
         /** For how long it must be the better. It differs between listeners, so that a crowd does not claim at once. */
         long trialNs();
 
+        /** Whether it plays because the cell misses the server too, which leaves no doubt whose the trouble is. */
+        boolean isUnasked();
+
         /** Whether it is busy or losing datagrams too, so that the trouble is probably not the server's. */
         boolean isPoor();
     }
@@ -97,10 +100,15 @@ final class Failover {
      * @return when to call again at the latest
      */
     long step(Grade server, Grade cover, boolean leaving, Standby standby, Mark played, long nowNs) {
-        leadNs = Math.max(0, leadNs + verdict * (nowNs - lookedNs) / (verdict > 0 && standby.isPoor() ? DOUBTFUL : 1));
+        leadNs = Math.max(
+                0,
+                leadNs
+                        + verdict
+                                * (nowNs - lookedNs)
+                                / (verdict > 0 && standby.isPoor() && !standby.isUnasked() ? DOUBTFUL : 1));
         lookedNs = nowNs;
         limps |= state == State.COMPARING && server != Grade.FAILING && (verdict > 0 || server == Grade.FLAWED);
-        long trialNs = leaving ? 0 : standby.trialNs() * (limps ? DOUBTFUL : 1);
+        long trialNs = leaving ? 0 : standby.trialNs() * (limps && !standby.isUnasked() ? DOUBTFUL : 1);
         enter(next(server, cover, leaving, trialNs));
         verdict = state == State.COMPARING ? Integer.signum(cover.compareTo(server)) : 0;
         if (verdict > 0 && nowNs >= askedUntilNs) {

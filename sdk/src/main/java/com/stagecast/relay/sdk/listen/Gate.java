@@ -149,7 +149,7 @@ final class Gate {
     }
 
     boolean isWhole(long nowNs) {
-        return repair.isIdle() && missingUpTo(nowNs) == null;
+        return repair.isIdle() && isInOrder(nowNs);
     }
 
     /** Asks for what is missing: first one server, then the other as well. Returns when to call again. */
@@ -159,6 +159,11 @@ final class Gate {
                 ? repair.onTick(mark(), Mark.LAST, first, null, nowNs)
                 : repair.onTick(mark(), upTo, first, second, nowNs);
         return Math.min(askNs, sequencer.dueNs());
+    }
+
+    /** Whether no frame is known to be missing. */
+    boolean isInOrder(long nowNs) {
+        return missingUpTo(nowNs) == null;
     }
 
     private @Nullable Mark missingUpTo(long nowNs) {

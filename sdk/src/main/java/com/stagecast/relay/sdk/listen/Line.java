@@ -141,6 +141,11 @@ final class Line implements Failover.Standby {
     }
 
     @Override
+    public boolean isUnasked() {
+        return heard.isUnasked();
+    }
+
+    @Override
     public boolean isPoor() {
         return heard.isBusy(env.nowNs()) || heard.isLosing();
     }

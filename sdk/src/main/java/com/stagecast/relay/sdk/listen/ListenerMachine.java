@@ -352,7 +352,7 @@ public final class ListenerMachine implements Machine {
         boolean covered = standby != null && standby.heard.isSound(nowNs);
         if (server != null && !covered && nowNs >= server.heard.promisedByNs()) {
             // A request for cover finds out the same, if there is a standby to ask.
-            server.onSilence(standby == null || standby.keys() == null ? Failover.TRIAL_NS / 4 : Failover.TRIAL_NS);
+            server.onSilence(standby == null || standby.keys() == null ? Failover.TRIAL_NS / 12 : Failover.TRIAL_NS);
             dueNs = Math.min(dueNs, server.onTick());
         }
         if (standby == null || !standby.hasSaidHello()) {
@@ -379,7 +379,7 @@ public final class ListenerMachine implements Machine {
     private long repair(long nowNs) {
         Line server = lines.server();
         Line standby = lines.standby();
-        if (hears(lines.former(), nowNs)) {
+        if (hears(lines.former(), nowNs) && !gate.isInOrder(nowNs)) {
             return gate.repair(lines.former(), server, nowNs);
         }
         return hears(standby, nowNs) ? gate.repair(standby, server, nowNs) : gate.repair(server, standby, nowNs);

@@ -48,6 +48,7 @@ final class Reception {
     private boolean feedAlive = true;
     private boolean busy;
     private boolean tight;
+    private boolean unasked;
 
     /** Whether a frame would reach us from this server now, as far as can be told. */
     boolean isSound(long nowNs) {
@@ -76,6 +77,10 @@ final class Reception {
 
     boolean isLosing() {
         return lostShare > STRAINING_LOSS;
+    }
+
+    boolean isUnasked() {
+        return unasked;
     }
 
     boolean isTight() {
@@ -161,6 +166,7 @@ final class Reception {
         playing = head.nextMs() > 0;
         busy = head.busy();
         tight = head.tight();
+        unasked = head.unasked();
         if (inTime && playing) {
             feedAlive = head.feedAlive();
             holdNs = head.holdMs() * Timing.MS;

@@ -145,7 +145,8 @@ class OverloadTest {
         show.run(3000);
         assertThat(show.phones).allSatisfy(phone -> {
             assertThat(phone.played).isGreaterThanOrEqualTo(147);
-            assertThat(phone.sent).as("datagrams sent in 3 s").isLessThanOrEqualTo(6);
+            // One who is moved off an overfull server also claims a seat and dials a standby.
+            assertThat(phone.sent).as("datagrams sent in 3 s").isLessThanOrEqualTo(phone.moves == 0 ? 6 : 12);
         });
     }
 }
