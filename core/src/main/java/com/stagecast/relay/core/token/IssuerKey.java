@@ -13,6 +13,7 @@ import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
+import com.stagecast.relay.protocol.secure.Curves;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.bouncycastle.crypto.Signer;
@@ -84,19 +85,16 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
         });
     }
 
-    /** Nimbus would need Tink for this, and Bouncy Castle is here already. */
+    /** Nimbus would need Tink for this. */
     private static IssuerKey ed25519(OctetKeyPair key) throws JOSEException {
         byte[] bytes = key.getDecodedX();
-        Ed25519.PublicPoint point =
-                bytes.length == Ed25519.PUBLIC_KEY_SIZE ? Ed25519.validatePublicKeyFullExport(bytes, 0) : null;
-        if (point == null) {
+        if (bytes.length != Ed25519.PUBLIC_KEY_SIZE || !Ed25519.validatePublicKeyFull(bytes, 0)) {
             throw new JOSEException("its x is not an Ed25519 public key");
         }
         return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.EdDSA, JWSAlgorithm.Ed25519), token -> {
             byte[] signature = token.getSignature().decode();
-            byte[] input = token.getSigningInput();
             return signature.length == Ed25519.SIGNATURE_SIZE
-                    && Ed25519.verify(signature, 0, point, input, 0, input.length);
+                    && Curves.inUse().verify(bytes, token.getSigningInput(), signature);
         });
     }
 }

@@ -2,59 +2,80 @@ package com.stagecast.relay.protocol.secure;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Random;
-import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
-import org.bouncycastle.crypto.hpke.HPKE;
-import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
-import org.bouncycastle.crypto.params.X25519PrivateKeyParameters;
+import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
-/** Key agreement by HPKE (RFC 9180) in base mode: X25519, HKDF-SHA-256, export only. */
+/**
+ * Key agreement by HPKE (RFC 9180) in base mode: X25519, HKDF-SHA-256, export only. The key schedule is spelled out
+ * because no library's HPKE takes our {@link Curves}. Every output is one block of HKDF, and so one HMAC.
+ */
 final class Exchange {
     static final int KEY_BYTES = 32;
     static final String KEY_PURPOSE = "exchange key";
 
-    private static final byte[] INFO = "stagecast session".getBytes(US_ASCII);
-    // An HPKE object keeps a digest's state between calls.
-    private static final ThreadLocal<HPKE> SUITE = ThreadLocal.withInitial(
-            () -> new HPKE(HPKE.mode_base, HPKE.kem_X25519_SHA256, HPKE.kdf_HKDF_SHA256, HPKE.aead_EXPORT_ONLY));
+    private static final byte[] NOTHING = new byte[0];
+    private static final byte[] NO_SALT = new byte[Keys.BYTES];
+    private static final byte[] KEM = {'K', 'E', 'M', 0, 0x20};
+    private static final byte[] SUITE = {'H', 'P', 'K', 'E', 0, 0x20, 0, 1, -1, -1};
+    private static final byte[] SCHEDULE_CONTEXT = new Writer()
+            .u8(0)
+            .raw(extract(SUITE, NO_SALT, "psk_id_hash", NOTHING))
+            .raw(extract(SUITE, NO_SALT, "info_hash", ascii("stagecast session")))
+            .toBytes();
 
-    private final AsymmetricCipherKeyPair keys;
+    private final byte[] secret;
+    private final byte[] publicKey = new byte[KEY_BYTES];
 
     /** A secret, and the share from which the other end recovers it. */
     record Agreement(byte[] share, byte[] secret) {}
 
     Exchange(Random random) {
-        X25519PrivateKeyParameters secret = new X25519PrivateKeyParameters(Keys.random(random, KEY_BYTES));
-        keys = new AsymmetricCipherKeyPair(secret.generatePublicKey(), secret);
+        secret = Keys.random(random, KEY_BYTES);
+        X25519.generatePublicKey(secret, 0, publicKey, 0);
     }
 
     byte[] publicKey() {
-        return SUITE.get().serializePublicKey(keys.getPublic());
+        return publicKey.clone();
     }
 
     /** The dialer's side, with this as its one-time key. Null if the acceptor's key is degenerate. */
     @Nullable
     Agreement agreeWith(byte[] acceptorKey) {
-        HPKE suite = SUITE.get();
-        try {
-            HPKEContextWithEncapsulation context =
-                    suite.setupBaseS(suite.deserializePublicKey(acceptorKey), INFO, keys);
-            return new Agreement(context.getEncapsulation(), context.export(new byte[0], Keys.BYTES));
-        } catch (IllegalStateException e) {
-            return null;
-        }
+        byte[] point = Curves.inUse().agree(secret, acceptorKey);
+        return point == null ? null : new Agreement(publicKey(), export(point, publicKey, acceptorKey));
     }
 
     /** The acceptor's side. Null if the share is degenerate. */
     byte @Nullable [] recover(byte[] share) {
-        if (share.length != KEY_BYTES) {
-            return null;
-        }
-        try {
-            return SUITE.get().setupBaseR(share, keys, INFO).export(new byte[0], Keys.BYTES);
-        } catch (IllegalStateException e) {
-            return null;
-        }
+        byte[] point = share.length == KEY_BYTES ? Curves.inUse().agree(secret, share) : null;
+        return point == null ? null : export(point, share, publicKey);
+    }
+
+    /** Sections 4.1, 5.1 and 5.3 of the RFC, in turn. */
+    private static byte[] export(byte[] point, byte[] share, byte[] acceptorKey) {
+        byte[] bothKeys = new Writer().raw(share).raw(acceptorKey).toBytes();
+        byte[] shared = expand(KEM, extract(KEM, NO_SALT, "eae_prk", point), "shared_secret", bothKeys);
+        byte[] exporter = expand(SUITE, extract(SUITE, shared, "secret", NOTHING), "exp", SCHEDULE_CONTEXT);
+        return expand(SUITE, exporter, "sec", NOTHING);
+    }
+
+    private static byte[] extract(byte[] suite, byte[] salt, String label, byte[] material) {
+        return Keys.hmac(
+                salt, labelled(new Writer(), suite, label).raw(material).toBytes());
+    }
+
+    private static byte[] expand(byte[] suite, byte[] key, String label, byte[] info) {
+        Writer block = labelled(new Writer().u16(Keys.BYTES), suite, label);
+        return Keys.hmac(key, block.raw(info).u8(1).toBytes());
+    }
+
+    private static Writer labelled(Writer out, byte[] suite, String label) {
+        return out.raw(ascii("HPKE-v1")).raw(suite).raw(ascii(label));
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(US_ASCII);
     }
 }

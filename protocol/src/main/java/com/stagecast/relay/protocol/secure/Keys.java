@@ -23,13 +23,17 @@ public final class Keys {
 
     /** HMAC-SHA-256 of the purpose and the context: a key for that purpose, or a tag that only the key can make. */
     public static byte[] derive(byte[] key, String purpose, byte[] context) {
+        return hmac(key, labelled(purpose, context));
+    }
+
+    static byte[] hmac(byte[] key, byte[] message) {
         Mac mac = MAC.get();
         try {
             mac.init(new SecretKeySpec(key, HMAC));
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException("not a key for " + HMAC, e);
         }
-        return mac.doFinal(labelled(purpose, context));
+        return mac.doFinal(message);
     }
 
     static byte[] labelled(String purpose, byte[] message) {

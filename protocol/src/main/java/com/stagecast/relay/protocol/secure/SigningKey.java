@@ -29,16 +29,13 @@ public final class SigningKey {
     }
 
     public byte[] sign(String purpose, byte[] message) {
-        byte[] signed = Keys.labelled(purpose, message);
-        byte[] signature = new byte[SIGNATURE_BYTES];
-        Ed25519.sign(secret, 0, publicKey, 0, signed, 0, signed.length, signature, 0);
-        return signature;
+        return Curves.inUse().sign(secret, publicKey, Keys.labelled(purpose, message));
     }
 
     public static boolean verify(byte[] publicKey, String purpose, byte[] message, byte[] signature) {
         byte[] signed = Keys.labelled(purpose, message);
         return publicKey.length == KEY_BYTES
                 && signature.length == SIGNATURE_BYTES
-                && Ed25519.verify(signature, 0, publicKey, 0, signed, 0, signed.length);
+                && Curves.inUse().verify(publicKey, signed, signature);
     }
 }
