@@ -6,6 +6,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerStats;
 import com.stagecast.relay.sdk.run.ClientLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 
 /**
  * Listens to a room. It joins at once and keeps itself hearing until it is closed or turned away for good. Events come
@@ -18,14 +19,14 @@ public final class Listener implements AutoCloseable {
         this.loop = loop;
     }
 
-    /** Starts joining the room that the token names. */
+    /** Starts joining the room that the token names. It does not wait for the network. */
     public static Listener join(String url, String token, ListenerEvents events) throws IOException {
         return join(url, token, ListenerOptions.DEFAULT, events);
     }
 
     public static Listener join(String url, String token, ListenerOptions options, ListenerEvents events)
             throws IOException {
-        Relay relay = Relay.resolve(url);
+        Relay relay = Relay.named(url, InetAddress::getAllByName);
         return new Listener(new ClientLoop<>(
                 "stagecast-listener",
                 relay,

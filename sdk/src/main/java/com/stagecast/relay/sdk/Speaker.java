@@ -7,6 +7,7 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 
 /**
  * Speaks in a room. It connects at once, stays connected by itself, and is heard whenever the application's backend
@@ -24,7 +25,7 @@ public final class Speaker implements AutoCloseable {
      * only that event. If its thread dies of an {@link Error} or a broken socket, it ends with {@link Reason#UNAVAILABLE}.
      */
     public static Speaker connect(String url, String token, SpeakerEvents events) throws IOException {
-        Relay relay = Relay.resolve(url);
+        Relay relay = Relay.named(url, InetAddress::getAllByName);
         SpeakerEvents guarded = new Callbacks.OfSpeaker(events);
         return new Speaker(new ClientLoop<>(
                 "stagecast-speaker",

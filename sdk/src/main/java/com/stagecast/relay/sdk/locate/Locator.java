@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,8 @@ public final class Locator {
     private final String room;
     private final Events events;
     private List<Address> learnedDoors = List.of();
-    private final int doorStride;
+    private List<Address> doors;
+    private int doorStride;
     private int nextDoor;
     private String avoidedCell = "";
     private long avoidUntilNs;
@@ -95,8 +97,29 @@ public final class Locator {
         this.relay = relay;
         this.room = room;
         this.events = events;
-        nextDoor = env.random().nextInt(relay.doors().size());
-        doorStride = strideThrough(relay.doors().size());
+        doors = relay.doors();
+        startAtAnyDoor();
+    }
+
+    private void startAtAnyDoor() {
+        nextDoor = env.random().nextInt(doors.size());
+        doorStride = strideThrough(doors.size());
+    }
+
+    /** The silence of the old doors says nothing of the new ones, so a search that has had no answer starts afresh. */
+    @SuppressWarnings("ReferenceEquality") // it runs at every tick, and a relay keeps its list until that changes
+    private void followDoors() {
+        List<Address> present = relay.doors();
+        if (present == doors) {
+            return;
+        }
+        boolean allNew = Collections.disjoint(present, doors);
+        doors = present;
+        startAtAnyDoor();
+        if (allNew && purpose != null && (attempt == null || attempt.shortlist == null)) {
+            waryUntilNs = 0;
+            start(purpose, preferredCell);
+        }
     }
 
     /** Neighbours in a list fail together, as a cell or a rack. This stride visits every door, each far from the last. */
@@ -164,6 +187,7 @@ public final class Locator {
 
     /** Sends what is due, and returns when to call again. */
     public long onTick() {
+        followDoors();
         if (dueNs != Long.MAX_VALUE && env.nowNs() >= dueNs) {
             if (attempt == null) {
                 attempt = new Attempt(env.random().nextLong(), env.nowNs());
@@ -204,7 +228,6 @@ public final class Locator {
     /** One door, then two more, then three. Those that earlier answers named join in, in case the URL's are gone. */
     private void askDoors(Attempt current) {
         Locate.Step step = failures == 0 ? Locate.Step.FIRST : Locate.Step.AGAIN;
-        List<Address> doors = relay.doors();
         // A silent door may be swamped, so each is asked twice at most, and the second time only after a long wait.
         int allowed = doors.size() * (current.rounds < SECOND_TRY_ROUND ? 1 : 2) - current.questions;
         int width = isWary() ? 1 : current.rounds;

@@ -36,6 +36,7 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final Selector selector;
     private final DatagramChannel channel;
     private final Fallback fallback;
+    private final Lookups lookups;
     private final M machine;
     private final Thread thread;
     private volatile boolean stopped;
@@ -46,7 +47,8 @@ public final class ClientLoop<M extends Machine> implements Env {
      * @param onFailure the last call on a thread that is dying, whose application would otherwise wait for ever
      */
     public ClientLoop(String name, Relay relay, Function<Env, M> build, Consumer<M> onFailure) throws IOException {
-        fallback = new Fallback(relay.gateways(), counters, this::wake);
+        fallback = new Fallback(relay, counters, this::wake);
+        lookups = new Lookups(relay, this::wake);
         machine = build.apply(this);
         selector = Selector.open();
         channel = DatagramChannel.open();
@@ -105,12 +107,18 @@ public final class ClientLoop<M extends Machine> implements Env {
 
     @Override
     public void send(Address to, byte[] datagram, int length) {
+        if (datagram[0] == Datagram.LOCATE) {
+            lookups.refresh(nowNs());
+        }
         if (!fallback.send(to, datagram, length, nowNs())) {
             sendByUdp(to, datagram, length);
         }
     }
 
     private void sendByUdp(Address to, byte[] datagram, int length) {
+        if (Relay.isStandIn(to)) {
+            return;
+        }
         try {
             channel.send(ByteBuffer.wrap(datagram, 0, length), to.toSocketAddress());
         } catch (IOException | IllegalArgumentException e) {

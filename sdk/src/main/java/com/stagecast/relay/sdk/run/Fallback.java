@@ -4,11 +4,11 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -31,8 +31,7 @@ final class Fallback {
     private static final int MAX_TUNNELS = 12;
     private static final int QUEUED_DATAGRAMS = 256;
 
-    private final Map<Address, String> urls;
-    private final List<Address> doors;
+    private final Relay relay;
     private final Counters counters;
     private final Runnable wake;
     private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
@@ -60,10 +59,9 @@ final class Fallback {
         }
     }
 
-    /** {@code urls} has the base URL of each door's HTTP server. {@code wake} is called from other threads. */
-    Fallback(Map<Address, String> urls, Counters counters, Runnable wake) {
-        this.urls = urls;
-        this.doors = new ArrayList<>(urls.keySet());
+    /** {@code wake} is called from other threads. */
+    Fallback(Relay relay, Counters counters, Runnable wake) {
+        this.relay = relay;
         this.counters = counters;
         this.wake = wake;
     }
@@ -90,7 +88,7 @@ final class Fallback {
             return null;
         }
         tryUdpAtNs = nowNs + TRY_UDP_EVERY_NS;
-        return new Arrival(doors.get(trialTurn++ % doors.size()), question);
+        return new Arrival(inTurn(relay.gateways(), trialTurn++), question);
     }
 
     /** Tunnels stay open until they fall silent, since a server sends through one until it learns the new address. */
@@ -125,7 +123,7 @@ final class Fallback {
     }
 
     private boolean isInUse(long nowNs) {
-        return !doors.isEmpty() && nowNs - UDP_UNANSWERED_NS > unansweredSinceNs;
+        return !relay.gateways().isEmpty() && nowNs - UDP_UNANSWERED_NS > unansweredSinceNs;
     }
 
     private Tunnel tunnelTo(Address to, long nowNs) {
@@ -141,19 +139,20 @@ final class Fallback {
     }
 
     private Tunnel open(Address to) {
+        Map<Address, String> urls = relay.gateways();
         boolean isDoor = urls.containsKey(to);
-        Address gateway = isDoor ? to : nextGateway();
+        // Doors take turns, so that a speaker's two lanes do not die with one node, and a dead door is passed over.
+        Address gateway = isDoor ? to : inTurn(urls, tunnelTurn++);
         String target = isDoor ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
         return new Tunnel(
-                gateway.toSocketAddress(),
+                Relay.isStandIn(gateway) ? null : gateway.toSocketAddress(),
                 Objects.requireNonNull(urls.get(gateway)),
                 "/v1/tunnel/" + target,
                 bytes -> onArrival(to, bytes));
     }
 
-    /** Doors take turns, so that a speaker's two lanes do not die with one node, and a dead door is passed over. */
-    private Address nextGateway() {
-        return doors.get(tunnelTurn++ % doors.size());
+    private static Address inTurn(Map<Address, String> gateways, int turn) {
+        return new ArrayList<>(gateways.keySet()).get(turn % gateways.size());
     }
 
     /** The application would see only a relay that does not answer, and trying again will not help. */
@@ -161,7 +160,7 @@ final class Fallback {
         if (tunnel.distrust() != null && !distrustReported) {
             distrustReported = true;
             Logger.getLogger(Fallback.class.getName())
-                    .warning("UDP gets no answer, and TLS to the relay failed: "
+                    .warning("UDP gets no answer, and HTTPS to the relay was refused: "
                             + tunnel.distrust().getMessage());
         }
     }

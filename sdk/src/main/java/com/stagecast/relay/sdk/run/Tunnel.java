@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -17,21 +16,19 @@ final class Tunnel {
     /** About 300 ms of a speaker's datagrams. More would arrive too late to be played. */
     private static final int QUEUED_DATAGRAMS = 16;
 
-    private static final int SEND_BUFFER_BYTES = 16 * 1024;
-    private static final int CONNECT_MS = 3000;
     private static final byte[] END = {};
 
     private final BlockingQueue<byte[]> outgoing = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
     private final String path;
     private final Consumer<byte[]> receiver;
     private final Thread writer;
-    private volatile Socket socket = new Socket();
-    private volatile @Nullable SSLHandshakeException distrust;
+    private final Dialler dialler = new Dialler();
+    private volatile @Nullable IOException distrust;
     private volatile boolean open;
     private volatile boolean closed;
 
-    /** A gateway's URL gives the name that its certificate must have, which other gateways may share. */
-    Tunnel(InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {
+    /** A gateway's URL gives the name that its certificate must have, which other gateways may share. Without an address, that name is looked up. */
+    Tunnel(@Nullable InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {
         this.path = path;
         this.receiver = receiver;
         writer = daemon(() -> write(gateway, url));
@@ -47,9 +44,9 @@ final class Tunnel {
         return closed;
     }
 
-    /** Why TLS refused the gateway, if it did. */
+    /** Why TLS or the proxy refused the gateway, if either did. */
     @Nullable
-    SSLHandshakeException distrust() {
+    IOException distrust() {
         return distrust;
     }
 
@@ -63,14 +60,10 @@ final class Tunnel {
     void close() {
         closed = true;
         writer.interrupt();
-        try {
-            socket.close();
-        } catch (IOException alreadyBroken) {
-            outgoing.clear();
-        }
+        dialler.close();
     }
 
-    private void write(InetSocketAddress gateway, String url) {
+    private void write(@Nullable InetSocketAddress gateway, String url) {
         try {
             WebSocket connection = open(gateway, url, true);
             daemon(() -> read(connection)).start();
@@ -83,28 +76,26 @@ final class Tunnel {
             // A gateway that hangs up in mid-handshake is no matter of trust, and would use up the one warning.
             distrust = e.getCause() instanceof IOException ? null : e;
             close();
+        } catch (Dialler.ProxyRefusedException e) {
+            distrust = e;
+            close();
         } catch (IOException | InterruptedException | IllegalArgumentException e) {
             close();
         }
     }
 
     /** A gateway's first message is empty if it carries the tunnel, and otherwise names the node that will. */
-    private WebSocket open(InetSocketAddress gateway, String url, boolean mayMove) throws IOException {
-        socket.setSendBufferSize(SEND_BUFFER_BYTES);
-        socket.setTcpNoDelay(true);
-        socket.connect(gateway, CONNECT_MS);
-        WebSocket connection = new WebSocket(socket, URI.create(url + path));
+    private WebSocket open(@Nullable InetSocketAddress gateway, String url, boolean mayMove) throws IOException {
+        URI uri = URI.create(url + path);
+        WebSocket connection = new WebSocket(dialler.dial(uri, gateway), uri);
         String elsewhere = new String(connection.receive().bytes(), UTF_8);
         if (elsewhere.isEmpty()) {
             return connection;
         }
-        socket.close();
-        socket = new Socket();
-        if (closed || !mayMove) {
+        if (!mayMove) {
             throw new IOException("the tunnel has no gateway");
         }
-        URI node = URI.create(elsewhere);
-        return open(new InetSocketAddress(node.getHost(), node.getPort()), elsewhere, false);
+        return open(null, elsewhere, false);
     }
 
     private void read(WebSocket connection) {

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
@@ -119,13 +120,20 @@ final class WebSocket {
                 + "\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: "
                 + key + "\r\n\r\n";
         out.write(request.getBytes(ISO_8859_1));
-        StringBuilder header = new StringBuilder();
-        while (header.length() < MAX_HEADER_BYTES && header.indexOf("\r\n\r\n", header.length() - 4) < 0) {
-            header.append((char) in.readUnsignedByte());
-        }
-        if (header.indexOf("HTTP/1.1 101") != 0 || header.indexOf(acceptanceOf(key)) < 0) {
+        String head = readHead(in);
+        if (!head.startsWith("HTTP/1.1 101") || !head.contains(acceptanceOf(key))) {
             throw new IOException(url + " is not a WebSocket");
         }
+    }
+
+    /** Reads the status line and the headers of an HTTP response, and not a byte more. */
+    static String readHead(InputStream stream) throws IOException {
+        DataInputStream bytes = new DataInputStream(stream);
+        StringBuilder head = new StringBuilder();
+        while (head.length() < MAX_HEADER_BYTES && head.indexOf("\r\n\r\n", head.length() - 4) < 0) {
+            head.append((char) bytes.readUnsignedByte());
+        }
+        return head.toString();
     }
 
     static String acceptanceOf(String key) {

@@ -34,17 +34,22 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProxySelector;
 import java.net.ServerSocket;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +63,7 @@ class TunnelTest {
 
     private static final Map<String, RunningNode> NODES = new LinkedHashMap<>();
     private static final List<ServerSocket> DOORS = new ArrayList<>();
+    private static final ProxySelector USUAL_PROXIES = ProxySelector.getDefault();
     private static ClusterDir dir;
     private static SSLContext usualTrust;
 
@@ -138,6 +144,47 @@ class TunnelTest {
         } finally {
             log.setFilter(null);
         }
+    }
+
+    @Test
+    void goesThroughThePlatformsProxyWhereOnlyThatKnowsTheNames() throws Exception {
+        Set<Integer> ports = dir.read().nodes(Role.VOICE).stream()
+                .map(node -> node.addressOf(NodeConfig.Service.EDGE).port())
+                .collect(Collectors.toSet());
+        List<String> requests = new CopyOnWriteArrayList<>();
+        try (ServerSocket proxy = TcpOnly.proxyTo(ports, requests);
+                Fan fan = fanBehind(proxy)) {
+            await(() -> !fan.seatings.isEmpty());
+
+            assertThat(requests.getFirst()).startsWith("CONNECT " + SHARED_NAME + ":");
+        }
+    }
+
+    @Test
+    void saysSoWhenTheProxyRefuses() throws Exception {
+        List<String> warnings = new CopyOnWriteArrayList<>();
+        Logger log = Logger.getLogger("com.stagecast.relay.sdk.run.Fallback");
+        log.setFilter(record -> !warnings.add(record.getMessage()));
+        try (ServerSocket proxy = TcpOnly.proxyTo(Set.of(), new CopyOnWriteArrayList<>());
+                Fan _ = fanBehind(proxy)) {
+            await(() -> !warnings.isEmpty());
+
+            assertThat(warnings).singleElement().asString().contains("proxy", "403");
+        } finally {
+            log.setFilter(null);
+        }
+    }
+
+    @AfterEach
+    void useNoProxy() {
+        ProxySelector.setDefault(USUAL_PROXIES);
+    }
+
+    private static Fan fanBehind(ServerSocket proxy) throws IOException {
+        ProxySelector.setDefault(ProxySelector.of((InetSocketAddress) proxy.getLocalSocketAddress()));
+        return new Fan(Relay.named(dir.relayUrl().replace("127.0.0.1", SHARED_NAME), host -> {
+            throw new UnknownHostException(host);
+        }));
     }
 
     private static final class Fan implements ListenerEvents, AutoCloseable {
