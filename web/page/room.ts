@@ -1,6 +1,9 @@
-import { type ConnectionState, Listener, type RelayError, Speaker, type Status } from "../src/index.js";
-import { Backstage, claimsOf, type Pass } from "./backstage.js";
+import { type ConnectionState, Listener, type Options, RelayError, type Status } from "../src/index.js";
+import { Backstage, type Pass } from "./backstage.js";
+import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
+import { describeMove, describeProblem, describeWait } from "./messages.js";
+import { Turn } from "./turn.js";
 
 const STATES: Record<ConnectionState, string> = {
   connecting: "Connecting…",
@@ -8,27 +11,19 @@ const STATES: Record<ConnectionState, string> = {
   reconnecting: "Reconnecting…",
   ended: "Not connected",
 };
+const MOVE_SHOWN_MS = 15_000;
 
-const ENDINGS: Record<string, string> = {
-  bad_token: "This link is not valid for this cluster.",
-  token_expired: "This link has expired.",
-  no_such_room: "This room does not exist.",
-  room_ended: "The room has ended.",
-  replaced: "Somebody joined under the same name, in your place.",
-  removed: "You were removed from the room.",
-  unsupported_browser: "This network blocks WebRTC, and this browser has no other way to carry audio.",
-};
-
-const invitation = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
-const claims = claimsOf(invitation);
-const backstage = await Backstage.find(invitation);
 const heard = new LevelMeter();
 const spoken = new LevelMeter();
 const nameInput = element<HTMLInputElement>("name");
 
+let backstage: Backstage | undefined;
 let listener: Listener | undefined;
-let mic: { speaker: Speaker; stream: MediaStream; wasOnAir: boolean; release(): Promise<unknown> } | undefined;
+let turn: Turn | undefined;
 let busy = false;
+/** Why the last attempt to connect failed. */
+let setback: RelayError | undefined;
+let move = { text: "", untilMs: 0 };
 
 function element<T extends HTMLElement>(id: string): T {
   return document.getElementById(id) as T;
@@ -40,50 +35,75 @@ function show(id: string, text: string): void {
 }
 
 function render(): void {
-  const client = mic?.speaker ?? listener;
+  const client = turn?.speaker ?? listener;
   const status = client?.status;
   const onAir = status?.onAir === true;
-  const state = client?.state ?? "ended";
+  const state = client?.state ?? (busy ? "connecting" : "ended");
   document.body.classList.toggle("on-air", onAir);
-  show("speaker", describeFloor(status, onAir));
+  show("speaker", describeFloor(state, status));
+  show("notice", describeNotice(state, status));
   show("listen", listener ? "Stop listening" : "Listen");
-  show("speak", mic ? "Leave the floor" : "Take the floor");
+  show("speak", turn ? "Leave the floor" : "Take the floor");
   show("state", STATES[state]);
   element("state").dataset.state = state;
+  show("identity", status?.participant ?? "");
+  element("identity-row").hidden = !status;
   show("path", status ? `${client?.transport === "webrtc" ? "WebRTC" : "WebSocket"} to ${status.server}` : "–");
   show("standby", listener?.status ? (listener.status.standby ? "Ready" : "None") : "–");
-  element("latency-row").hidden = element("standby-row").hidden = mic !== undefined && !listener;
+  element("latency-row").hidden = element("standby-row").hidden = turn !== undefined && !listener;
   nameInput.readOnly = client !== undefined;
   if (listener) listener.audio.muted = onAir; // or speakers would hear their own echo
 }
 
-function describeFloor(status: Status | undefined, onAir: boolean): string {
-  if (onAir) return "You are on air";
-  if (mic) return "Waiting for the floor…";
-  if (!status) return listener ? "…" : "Press Listen";
-  return status.speaker || "Nobody";
+function describeFloor(state: ConnectionState, status: Status | undefined): string {
+  if (state === "ended") return "Press Listen";
+  if (!status) return turn ? "You are not on air" : "…";
+  if (status.onAir) return "You are on air";
+  if (turn) return status.speaker === status.participant ? "You are not on air" : "Waiting for the floor…";
+  return backstage?.nameOf(status.speaker) || "Nobody";
 }
 
-function onState(state: ConnectionState, cause: RelayError | undefined, stop: () => void): void {
-  if (state === "ended" && cause) {
-    show("problem", ENDINGS[cause.reason] ?? `The connection ended: ${cause.message}.`);
-    stop();
+function describeNotice(state: ConnectionState, status: Status | undefined): string {
+  if (state === "ended") return "";
+  if (!status) return setback ? describeWait(setback) : "";
+  if (turn && !status.onAir) {
+    return status.speaker === status.participant
+      ? "You have the floor, but your audio does not reach the room. Wait: your microphone goes on air as soon as it can."
+      : "Your microphone is open, and goes on air as soon as you are given the floor. Press Leave the floor to close it.";
   }
-  render();
+  return performance.now() < move.untilMs ? move.text : "";
 }
 
-function enter(): Promise<Pass> {
+/** What a listener and a speaker report alike. */
+function watch(stop: () => void): Pick<Options, "onState" | "onStatus"> {
+  let server: string | undefined;
+  return {
+    onState(state, cause) {
+      setback = state === "ended" ? undefined : cause;
+      if (state === "ended" && cause) {
+        show("problem", describeProblem(cause));
+        stop();
+      }
+      render();
+    },
+    onStatus(status) {
+      if (server && server !== status.server) {
+        move = { text: describeMove(server, status.server), untilMs: performance.now() + MOVE_SHOWN_MS };
+      }
+      server = status.server;
+      render();
+    },
+  };
+}
+
+function enter(through: Backstage): Promise<Pass> {
   nameInput.value = nameInput.value.trim() || `Guest ${Math.floor(1000 + 9000 * Math.random())}`;
-  return backstage.enter(nameInput.value);
+  return through.enter(nameInput.value);
 }
 
-async function listen(): Promise<void> {
-  listener = new Listener({
-    ...(await enter()),
-    onState: (state, cause) => onState(state, cause, stopListening),
-    onStatus: render,
-    onStream: (stream) => heard.watch(stream),
-  });
+async function listen(through: Backstage): Promise<void> {
+  const pass = await enter(through);
+  listener = new Listener({ ...pass, ...watch(stopListening), onStream: (stream) => heard.watch(stream) });
 }
 
 function stopListening(): void {
@@ -92,59 +112,72 @@ function stopListening(): void {
   heard.watch(undefined);
 }
 
-async function speak(): Promise<void> {
-  const pass = await enter();
+async function speak(through: Backstage): Promise<void> {
+  const pass = await enter(through);
   const stream = await navigator.mediaDevices.getUserMedia({ audio: true }).catch(() => {
-    throw new Error("The microphone is not available. Allow it for this page, and try again.");
+    throw new RelayError("no_microphone");
   });
-  const speaker = new Speaker(stream, {
-    ...pass,
-    onState: (state, cause) => onState(state, cause, stopSpeaking),
-    onStatus: onSpeakerStatus,
-  });
-  const mine = { speaker, stream, wasOnAir: false, release: async (): Promise<unknown> => undefined };
-  mic = mine;
+  const onLost = (why: string) => {
+    show("problem", why);
+    stopSpeaking();
+  };
+  turn = new Turn(stream, through, pass, { ...watch(stopSpeaking), onLost });
   spoken.watch(stream);
   render();
-  mine.release = await backstage.takeFloor(pass).catch((error) => {
+  await turn.takeFloor().catch((error) => {
     stopSpeaking();
     throw error;
   });
 }
 
-/** Closes the microphone when somebody else takes the floor. */
-function onSpeakerStatus(status: Status): void {
-  if (mic?.wasOnAir && !status.onAir && status.speaker !== status.participant) stopSpeaking();
-  if (mic) mic.wasOnAir ||= status.onAir;
-  render();
-}
-
 function stopSpeaking(): void {
-  mic?.speaker.close();
-  for (const track of mic?.stream.getTracks() ?? []) track.stop();
-  mic?.release().catch(() => {}); // the floor may have moved on already
-  mic = undefined;
+  turn?.close();
+  turn = undefined;
   spoken.watch(undefined);
 }
 
-/** Buttons stay enabled while they work, so that they keep the keyboard's focus. */
-function onPress(id: string, action: () => void | Promise<void>): void {
+/** Buttons stay enabled while they work, so that they keep the keyboard's focus. Stopping never has to wait. */
+function onPress(id: string, isOn: () => unknown, start: () => Promise<void>, stop: () => void): void {
   element(id).onclick = async () => {
-    if (busy) return;
-    busy = true;
     show("problem", "");
-    try {
-      await action();
-    } catch (error) {
-      show("problem", error instanceof Error ? error.message : String(error));
+    if (isOn()) {
+      stop();
+    } else if (!busy) {
+      busy = true;
+      render();
+      await start().catch((error) => show("problem", describeProblem(error)));
+      busy = false;
     }
-    busy = false;
     render();
   };
 }
 
-onPress("listen", () => (listener ? stopListening() : listen()));
-onPress("speak", () => (mic ? stopSpeaking() : speak()));
+function open(): void {
+  const { token, room, role } = readInvitation(location.hash.slice(1));
+  const find = async () => {
+    backstage ??= await Backstage.find(token);
+    element("name-field").hidden = !backstage.exists;
+    return backstage;
+  };
+  show("room", room);
+  document.title = `${room} · Stagecast`;
+  element("speak").hidden = role !== "speaker";
+  onPress(
+    "listen",
+    () => listener,
+    () => find().then(listen),
+    stopListening,
+  );
+  onPress(
+    "speak",
+    () => turn,
+    () => find().then(speak),
+    stopSpeaking,
+  );
+  // Now, so that the other servers are known if this one is gone by the first press.
+  find().catch((error) => show("problem", describeProblem(error)));
+}
+
 nameInput.onkeydown = ({ key, isComposing }) => {
   if (key === "Enter" && !isComposing && !listener) element("listen").click();
 };
@@ -152,7 +185,7 @@ addEventListener("pagehide", stopSpeaking);
 addEventListener("hashchange", () => location.reload());
 
 setInterval(() => {
-  const level = (mic ? spoken : heard).level();
+  const level = (turn ? spoken : heard).level();
   element("level-bar").style.transform = `scaleX(${level})`;
   element("level").ariaValueNow = String(Math.round(100 * level));
 }, 50);
@@ -161,12 +194,9 @@ setInterval(async () => {
   show("latency", latencyMs === undefined ? "–" : `${Math.round(latencyMs)} ms`);
 }, 1000);
 
-element("name-field").hidden = !backstage.exists;
-element("speak").hidden = claims?.role !== "speaker";
-if (claims) {
-  show("room", claims.room);
-  document.title = `${claims.room} · Stagecast`;
-} else {
+try {
+  open();
+} catch (error) {
   for (const id of ["stage", "name-field", "buttons", "details"]) element(id).hidden = true;
-  show("problem", "This link has no token. Use the one that ./stagecast up prints, or add #token=… to it.");
+  show("problem", describeProblem(error));
 }

@@ -50,8 +50,9 @@ export abstract class Keeper {
     return this.#transport;
   }
 
+  /** Undefined unless connected, since what a lost server said last may no longer hold. */
   get status(): Status | undefined {
-    return this.#current?.status;
+    return this.#state === "connected" ? this.#current?.status : undefined;
   }
 
   close(): void {

@@ -11,6 +11,8 @@ export interface Status {
   participant: string;
   /** Who holds the floor, or empty. */
   speaker: string;
+  /** The number of the floor's present grant, which rises with each change. It is 0 during a hand-off. */
+  grant: number;
   /** For a listener: whether the holder is connected, so that a silence is their own, or is lost. */
   speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */
@@ -21,6 +23,8 @@ export interface Status {
   move: boolean;
   /** Whether this speaker's audio reaches the room. */
   onAir: boolean;
+  /** Whether this speaker has the floor, but waits while another connection of the same participant is heard. */
+  yielding: boolean;
 }
 
 type Message =

@@ -53,6 +53,9 @@ export class Link {
           this.receipt = receipt;
         },
         onEnded: (error) => {
+          // Behind a load balancer, the socket that follows a session may reach another node than the offer did.
+          const owner = error.elsewhere && url.pathname.endsWith("/follow") && `${error.elsewhere}/v1/follow`;
+          if (owner && owner !== url.href) return resolve(this.openLine(new URL(owner), credential).ready);
           this.stillPlays = error.reason === "connection_lost" && this.status?.standby === true;
           if (this.stillPlays) this.fail(error);
           else this.lose(error);

@@ -7,6 +7,7 @@ const FINAL = new Set([
   "removed",
   "bad_request",
   "unsupported_browser",
+  "microphone_lost",
 ]);
 
 /** Why a connection was refused or lost. `reason` is a name such as `room_ended`; docs/browsers.md lists them. */

@@ -1,11 +1,13 @@
 import { Keeper, type Options, type Transport } from "./keeper.js";
 import type { Link } from "./link.js";
+import { RelayError } from "./relay-error.js";
 import { encodeMicrophone } from "./socket-microphone.js";
 import { negotiate, peerConnection } from "./webrtc.js";
 
 /**
  * Sends a microphone to the room that a speaker's token names. It is heard whenever the application's backend has
- * granted its participant the floor, which `status.onAir` shows. Closing it leaves the microphone open.
+ * granted its participant the floor, which `status.onAir` shows. Closing it leaves the microphone open. It ends
+ * with `microphone_lost` if the device is unplugged or its permission withdrawn.
  */
 export class Speaker extends Keeper {
   readonly #track: MediaStreamTrack;
@@ -18,6 +20,10 @@ export class Speaker extends Keeper {
   }
 
   protected override async dial(link: Link, transport: Transport, base: URL, token: string): Promise<void> {
+    const onLost = () => link.lose(new RelayError("microphone_lost"));
+    if (this.#track.readyState === "ended") throw new RelayError("microphone_lost");
+    this.#track.addEventListener("ended", onLost);
+    link.onClose(() => this.#track.removeEventListener("ended", onLost));
     if (transport === "webrtc") {
       const peer = peerConnection(link);
       peer.addTransceiver(this.#track, { direction: "sendonly" });

@@ -48,7 +48,7 @@ export class Probe {
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/sdp" };
     const response = await fetch(`${url}/v1/whep`, { method: "POST", headers, body: peer.localDescription?.sdp });
     await peer.setRemoteDescription({ type: "answer", sdp: await response.text() });
-    return response.headers.get("Location") ?? "";
+    return new URL(response.headers.get("Location") ?? "", response.url).href;
   }
 
   async stockStats(): Promise<{ lost: number; concealedMs: number; bufferMs: number }> {

@@ -81,7 +81,7 @@ public final class Edge implements Signalling.Openers {
     /** What the node's HTTP server is to serve. The counters are those of that server's thread. */
     public Routes routes(Counters httpCounters) {
         Routes routes = new Routes();
-        Resources resources = new Resources(context.env());
+        Resources resources = new Resources(context.env(), context.self().name());
         Signposts signposts = new Signposts(context.self(), voice, config);
         new Signalling(this, context.env()::post, resources, signposts).addTo(new AnyOrigin(routes));
         RoomPage.addTo(routes);

@@ -161,7 +161,8 @@ final class WebFans implements AutoCloseable {
         site.after(STAY_MS, () -> {
             client.close();
             if (random.nextBoolean()) {
-                URI session = URI.create(answer.headers().firstValue("Location").orElseThrow());
+                URI session = answer.uri()
+                        .resolve(answer.headers().firstValue("Location").orElseThrow());
                 http.sendAsync(
                         HttpRequest.newBuilder(session).DELETE().build(), HttpResponse.BodyHandlers.discarding());
             }

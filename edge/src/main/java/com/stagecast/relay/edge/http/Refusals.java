@@ -5,10 +5,10 @@ import com.stagecast.relay.protocol.wire.Reason;
 import java.util.Locale;
 
 /** Words a {@link Reason} for HTTP. The body starts with its name in lower case, for programs. */
-final class Refusals {
+public final class Refusals {
     private Refusals() {}
 
-    static Response of(Reason reason, int retryMs) {
+    public static Response of(Reason reason, int retryMs) {
         return switch (reason) {
             case BAD_TOKEN -> unauthorized(reason, "send a valid token as 'Authorization: Bearer TOKEN'");
             case TOKEN_EXPIRED -> unauthorized(reason, "the token has expired");

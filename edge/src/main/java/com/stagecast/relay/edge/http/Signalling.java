@@ -2,6 +2,8 @@ package com.stagecast.relay.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.sdp.SdpException;
 import com.stagecast.relay.edge.session.Client;
@@ -55,12 +57,20 @@ public final class Signalling {
         routes.add("POST", "/v1/whep", request -> onOffer(request, true));
         routes.add("POST", "/v1/whip", request -> onOffer(request, false));
         routes.add("PUT", "/v1/rtp/{ssrc}", this::onRtp);
+        routes.add("GET", "/v1/servers", _ -> CompletableFuture.supplyAsync(this::servers, loop));
         routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
         routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, resource -> patch(request, resource)));
         for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
             routes.add("GET", path, _ -> Response.empty(204).now());
             routes.addPreflight(path, SDP);
         }
+    }
+
+    private Response servers() {
+        ArrayNode urls = JsonNodeFactory.instance.arrayNode();
+        signposts.all().forEach(urls::add);
+        return Response.of(200, "application/json", urls.toString().getBytes(UTF_8))
+                .withHeader("Cache-Control", "no-store");
     }
 
     private CompletionStage<Response> onOffer(Request request, boolean listens) {
@@ -110,16 +120,27 @@ public final class Signalling {
         if (token == null) {
             return Refusals.of(Reason.BAD_TOKEN, 0).now();
         }
-        Call call = new Call(token, redirects && request.query("moved") == null, iceFragment);
+        Call call = new Call(token, redirects && request.query("moved") == null, iceFragment, sessionsFrom(request));
         loop.execute(() -> opener.accept(token, call));
         return call.response;
+    }
+
+    /** Relative, since only the client knows the name, the scheme and the path prefix under which it reached us. */
+    private static String sessionsFrom(Request request) {
+        return request.params().containsKey("ssrc") ? "../sessions/" : "sessions/";
     }
 
     private CompletionStage<Response> withSession(Request request, Function<Resources.Resource, Response> action) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     Resources.Resource resource = resources.find(request.param("name"));
-                    return resource == null ? Response.text(404, "there is no such session\n") : action.apply(resource);
+                    if (resource != null) {
+                        return action.apply(resource);
+                    }
+                    String owner = signposts.ownerOf(request.param("name"));
+                    return owner == null
+                            ? Response.text(404, "there is no such session\n")
+                            : Response.empty(307).withHeader("Location", owner + request.path());
                 },
                 loop);
     }
@@ -149,10 +170,12 @@ public final class Signalling {
     private final class Call implements Client {
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final String iceFragment;
+        private final String sessions;
         private @Nullable String tokenToRedirect;
         private Resources.@Nullable Resource resource;
 
-        Call(String token, boolean mayRedirect, String iceFragment) {
+        Call(String token, boolean mayRedirect, String iceFragment, String sessions) {
+            this.sessions = sessions;
             this.iceFragment = iceFragment;
             tokenToRedirect = mayRedirect ? token : null;
         }
@@ -162,7 +185,7 @@ public final class Signalling {
             tokenToRedirect = null;
             resource = resources.add(session, iceFragment);
             Response created = answer.isEmpty() ? Response.empty(201) : Response.of(201, SDP, answer.getBytes(UTF_8));
-            response.complete(created.withHeader("Location", signposts.ownUrl() + SESSIONS + resource.name()));
+            response.complete(created.withHeader("Location", sessions + resource.name()));
         }
 
         @Override

@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.http;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.Route;
@@ -9,11 +10,13 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The URLs of voice nodes, and which of them to send a listener on to. It asks the same door as native clients do. */
+/** The URLs of voice nodes, and which of them to send a listener on to. It asks the same door as native clients do. Call it on the voice server's thread. */
 public final class Signposts {
     private static final Set<Reason> TRY_ELSEWHERE =
             Set.of(Reason.WRONG_SERVER, Reason.DRAINING, Reason.OVERLOADED, Reason.UNAVAILABLE);
@@ -28,17 +31,25 @@ public final class Signposts {
         this.config = config;
     }
 
-    /** Null for a node that joined the cluster after this one read the cluster file. */
+    /** Null for a node that this one's cluster file lacks. */
     public @Nullable String urlOf(Node node) {
-        return config.urls().get(node.name());
+        return config.urls().apply(node);
     }
 
-    /** This very node, even if a request came through a load balancer. */
-    String ownUrl() {
-        return config.urls().getOrDefault(self.name(), "");
+    /** The URL of the other node that has this session, for a request that a load balancer has sent astray. */
+    public @Nullable String ownerOf(String session) {
+        Node owner = voice.mesh().catalog().node(Resources.nodeOf(session));
+        return owner == null || owner.name().equals(self.name()) ? null : urlOf(owner);
     }
 
-    /** Where a listener who was refused here may fare better, if anywhere. Call it on the voice server's thread. */
+    List<String> all() {
+        return voice.mesh().catalog().nodes(Role.VOICE).stream()
+                .map(this::urlOf)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Where a listener who was refused here may fare better, if anywhere. */
     public @Nullable String elsewhere(String token, @Nullable Reason refusal) {
         if (refusal == null || !TRY_ELSEWHERE.contains(refusal) || !(route(token) instanceof Route.Seats seats)) {
             return null;

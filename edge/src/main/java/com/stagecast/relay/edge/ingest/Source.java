@@ -26,6 +26,7 @@ public final class Source implements Session, SpeakerEvents {
     private final RtpStream stream = new RtpStream(this::send);
     private final List<Runnable> cleanups = new ArrayList<>();
     private @Nullable Consumer<Source> ready;
+    private boolean hasLane;
     private boolean onAir;
     private boolean ended;
 
@@ -88,7 +89,8 @@ public final class Source implements Session, SpeakerEvents {
 
     @Override
     public Status status() {
-        return Status.ofSpeaker(owner.room(), owner.participant(), speaker.grant() != 0);
+        return Status.ofSpeaker(
+                owner.room(), owner.participant(), hasLane && speaker.grant() != 0, hasLane && speaker.isYielding());
     }
 
     @Override
@@ -103,6 +105,7 @@ public final class Source implements Session, SpeakerEvents {
 
     @Override
     public void onLanes(int connected) {
+        hasLane = connected > 0;
         Consumer<Source> waiting = ready;
         if (connected > 0 && waiting != null) {
             ready = null;

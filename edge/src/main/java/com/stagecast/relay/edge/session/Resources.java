@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The sessions that were opened over HTTP, under the secret names that their URLs end in. */
 public final class Resources {
     private final Env env;
+    private final String node;
     private final Map<String, Resource> byName = new HashMap<>();
 
     /** One session, and the status socket that follows it if there is one. */
@@ -52,14 +53,20 @@ public final class Resources {
         }
     }
 
-    public Resources(Env env) {
+    public Resources(Env env, String node) {
         this.env = env;
+        this.node = node;
+    }
+
+    /** The node that a session's name starts with. */
+    public static String nodeOf(String name) {
+        return name.substring(0, Math.max(0, name.lastIndexOf('.')));
     }
 
     public Resource add(Session session, String iceFragment) {
         byte[] secret = new byte[16];
         env.random().nextBytes(secret);
-        Resource resource = new Resource(HexFormat.of().formatHex(secret), session, iceFragment);
+        Resource resource = new Resource(node + "." + HexFormat.of().formatHex(secret), session, iceFragment);
         byName.put(resource.name, resource);
         return resource;
     }
@@ -72,7 +79,7 @@ public final class Resources {
     public void follow(String name, Client follower) {
         Resource resource = byName.get(name);
         if (resource == null || resource.follower != null) {
-            follower.onEnded(null, 0);
+            follower.onEnded(nodeOf(name).equals(node) ? null : Reason.WRONG_SERVER, 0);
             return;
         }
         resource.follower = follower;

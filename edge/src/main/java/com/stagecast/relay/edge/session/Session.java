@@ -22,14 +22,22 @@ public interface Session {
      * @param hasStandby whether another server would carry on if this one died
      * @param mustMove whether the client should connect again, since this server drains or its standby is gone
      * @param onAir whether the brokers take this session's audio
+     * @param yielding whether its participant has the floor, and is heard from another source
      */
-    record Status(long room, String participant, long ageNs, boolean hasStandby, boolean mustMove, boolean onAir) {
+    record Status(
+            long room,
+            String participant,
+            long ageNs,
+            boolean hasStandby,
+            boolean mustMove,
+            boolean onAir,
+            boolean yielding) {
         public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
-            return new Status(room, participant, ageNs, standby, move, false);
+            return new Status(room, participant, ageNs, standby, move, false, false);
         }
 
-        public static Status ofSpeaker(long room, String participant, boolean onAir) {
-            return new Status(room, participant, 0, false, false, onAir);
+        public static Status ofSpeaker(long room, String participant, boolean onAir, boolean yielding) {
+            return new Status(room, participant, 0, false, false, onAir, yielding);
         }
     }
 }

@@ -157,18 +157,25 @@ final class BrowserSocket extends SocketHandler implements Client {
                         .put("ageMs", status.ageNs() / 1e6)
                         .put("standby", status.hasStandby())
                         .put("move", status.mustMove())
+                        .put(
+                                "grant",
+                                room == null || room.floor().pending()
+                                        ? 0
+                                        : room.floor().grant())
+                        .put("yielding", status.yielding())
                         .put("onAir", status.onAir())));
     }
 
     @Override
     public void onEnded(@Nullable Reason reason, int retryMs) {
         session = null;
+        String owner = sockets.signposts.ownerOf(credential);
         ObjectNode end = message("end")
                 .put(
                         "reason",
                         reason == null ? "connection_lost" : reason.name().toLowerCase(Locale.ROOT))
                 .put("retryMs", retryMs)
-                .put("elsewhere", sockets.signposts.elsewhere(credential, reason));
+                .put("elsewhere", owner != null ? owner : sockets.signposts.elsewhere(credential, reason));
         Backlog.offer(channel(), text(end));
         channel().close();
     }

@@ -88,6 +88,11 @@ public final class SpeakerMachine implements Machine {
         return waiting || ended ? 0 : grant;
     }
 
+    /** Whether the participant has the floor, and another of its sources is the one that is heard. */
+    public boolean isYielding() {
+        return waiting && grant != 0;
+    }
+
     /** The newest, which stands in for this token for a few minutes. Empty before the first status. */
     public byte[] pass() {
         return pass.clone();
@@ -182,7 +187,7 @@ public final class SpeakerMachine implements Machine {
             // A yielding source is weighed against its twins by its pings, and one that is due at once has news.
             boolean quiet = !yields && pingAtNs != 0 && spokenUs <= QUIET_US;
             spokenUs = 0;
-            pingAtNs = now + (waiting && grant != 0 && !idle ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
+            pingAtNs = now + (isYielding() && !idle ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
             lines.forEach(line -> line.ping(out, base, idle, quiet));
         }
         if (tailsLeft > 0 && now >= tailAtNs) {

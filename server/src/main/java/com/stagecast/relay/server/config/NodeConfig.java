@@ -64,6 +64,10 @@ public record NodeConfig(
         return new NodeConfig(node, bind, hostNames, tuning, newEdge, metrics);
     }
 
+    public NodeConfig with(Node newNode) {
+        return new NodeConfig(newNode, bind, hostNames, tuning, edge, metrics);
+    }
+
     public String name() {
         return node.name();
     }
@@ -100,6 +104,9 @@ public record NodeConfig(
 
     /** Where an HTTP service is reached from outside, without a final slash. */
     public String url(Service service) {
+        if (service == Service.EDGE && !edge.publicUrl().isEmpty()) {
+            return edge.publicUrl();
+        }
         boolean tls = service == Service.API || (service == Service.EDGE && servesEdgeOverTls());
         Address address = addressOf(service);
         return (tls ? "https://" : "http://")

@@ -32,6 +32,7 @@ final class NodeTable {
             "frames_per_datagram",
             "send_threads",
             "xdp_interface",
+            "public_url",
             "rtp_from",
             "demo_backend");
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
@@ -54,7 +55,7 @@ final class NodeTable {
         onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
         onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
-        onlyFor(in, roles, List.of("rtp_from", "demo_backend"), Role.VOICE);
+        onlyFor(in, roles, List.of("public_url", "rtp_from", "demo_backend"), Role.VOICE);
         Address address = address(in, "address", 0x10000 - NodeConfig.PORTS);
         InetAddress ip = address.toSocketAddress().getAddress();
         Node node = new Node(
@@ -107,6 +108,7 @@ final class NodeTable {
             config.edge()
                     .rtpFrom()
                     .forEach(network -> out.withArrayProperty("rtp_from").add(network));
+            putUnless(out, "public_url", config.edge().publicUrl(), "");
             putUnless(out, "demo_backend", config.edge().demoBackend(), false);
         }
         return out;

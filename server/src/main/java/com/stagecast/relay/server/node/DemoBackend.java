@@ -1,9 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
@@ -12,13 +8,13 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.edge.http.AnyOrigin;
+import com.stagecast.relay.edge.http.Refusals;
 import com.stagecast.relay.host.http.Request;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -38,13 +34,10 @@ final class DemoBackend implements AutoCloseable {
     private final Tokens tokens;
     private @Nullable ApiClient api;
 
-    DemoBackend(ClusterDir dir, Tokens tokens, Routes routes) throws IOException {
+    DemoBackend(ClusterDir dir, Tokens tokens, Routes routes) {
         this.dir = dir;
         this.tokens = tokens;
-        ArrayNode urls = JsonNodeFactory.instance.arrayNode();
-        dir.read().nodes(Role.VOICE).forEach(node -> urls.add(node.url(NodeConfig.Service.EDGE)));
-        Response servers = Response.of(200, "application/json", urls.toString().getBytes(UTF_8));
-        routes.add("GET", "/demo/servers", _ -> servers.now());
+        routes.add("GET", "/demo", _ -> Response.empty(204).now());
         add(new AnyOrigin(routes), "/demo/tokens", this::admit);
         add(new AnyOrigin(routes), "/demo/floor", this::moveFloor);
     }
@@ -67,11 +60,11 @@ final class DemoBackend implements AutoCloseable {
             long nowMs = System.currentTimeMillis();
             Claims claims = tokens.verify(Objects.requireNonNullElse(request.bearer(), ""), nowMs);
             if (claims.isExpired(nowMs)) {
-                return Response.text(401, "This link has expired.");
+                return Refusals.of(Reason.TOKEN_EXPIRED, 0);
             }
             return action.apply(claims, request);
         } catch (Tokens.BadTokenException e) {
-            return Response.text(401, "This link is not valid for this cluster.");
+            return Refusals.of(Reason.BAD_TOKEN, 0);
         } catch (IllegalArgumentException e) {
             return Response.text(400, Objects.toString(e.getMessage()));
         }
@@ -80,7 +73,7 @@ final class DemoBackend implements AutoCloseable {
     private Response admit(Claims invitation, Request request) {
         String name = Names.participant(Objects.requireNonNullElse(request.query("name"), ""));
         if (invitation.access() == Claims.Access.ADMIN) {
-            return Response.text(403, "The link needs a listener's or a speaker's token.");
+            return Refusals.of(Reason.WRONG_ROLE, 0);
         } else if (api().call(new Write.CreateRoom(invitation.room())) instanceof Answer.Failed<?> failed
                 && failed.problem() != Problem.ALREADY_EXISTS) {
             return Response.text(503, failed.message());
@@ -90,7 +83,7 @@ final class DemoBackend implements AutoCloseable {
 
     private Response moveFloor(Claims visitor, Request request) {
         if (visitor.access() != Claims.Access.SPEAKER) {
-            return Response.text(403, "This link is for listening only.");
+            return Refusals.of(Reason.WRONG_ROLE, 0);
         }
         String release = request.query("release");
         Write<RoomInfo> write = release == null

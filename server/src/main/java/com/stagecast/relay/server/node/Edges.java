@@ -11,25 +11,20 @@ import com.stagecast.relay.host.Port;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Puts the edges on a voice server's thread. */
 final class Edges {
     private Edges() {}
 
-    static Edge start(ClusterFile cluster, MachineLoop loop, NodeContext context, VoiceServer voice)
+    static Edge start(NodeConfig config, EdgeUrls urls, MachineLoop loop, NodeContext context, VoiceServer voice)
             throws IOException {
-        NodeConfig config = cluster.node(context.self().name());
         Address bound = config.bindOf(Role.VOICE);
         EdgeSettings settings = config.edge();
-        Map<String, String> urls = cluster.nodes(Role.VOICE).stream()
-                .collect(Collectors.toMap(NodeConfig::name, node -> node.url(NodeConfig.Service.EDGE)));
-        EdgeConfig edge = new EdgeConfig(bound, urls, settings.rtpFrom().isEmpty() ? null : settings.mayRtpComeFrom());
+        EdgeConfig edge =
+                new EdgeConfig(bound, urls::of, settings.rtpFrom().isEmpty() ? null : settings.mayRtpComeFrom());
         Ports ports = number -> {
             Address local = bound.withPort(number);
             boolean fansOut = local.equals(WebRtcPort.of(bound));

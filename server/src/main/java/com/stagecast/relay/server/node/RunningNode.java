@@ -177,8 +177,8 @@ public final class RunningNode implements AutoCloseable {
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
         Counters counters = health.counters("edge");
-        Routes routes =
-                Edges.start(cluster, loop, voice.context(), voice.machine()).routes(counters);
+        Routes routes = Edges.start(config, keep(new EdgeUrls(dir, cluster)), loop, voice.context(), voice.machine())
+                .routes(counters);
         if (config.edge().demoBackend()) {
             keep(new DemoBackend(dir, credentials, routes));
         }

@@ -49,6 +49,14 @@ class ClusterFileTest {
     }
 
     @Test
+    void aPublicUrlTakesThePlaceOfTheEdgesOwnAndIsWrittenBack() {
+        ClusterFile file = ClusterFile.parse(FILE.replace("seats = 500", "public_url = \"https://example.com/live/\""));
+
+        assertThat(file.node("one").url(NodeConfig.Service.EDGE)).isEqualTo("https://example.com/live");
+        assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
+    }
+
+    @Test
     void readsAFileThatWindowsSaved() {
         assertThat(ClusterFile.parse("\uFEFF" + FILE.replace("\n", "\r\n"))).isEqualTo(ClusterFile.parse(FILE));
     }
@@ -59,6 +67,7 @@ class ClusterFileTest {
             [[node]]           | [[nodes]]           | unknown key nodes
             seats = 500        | seats = "500"       | seats must be a whole number
             seats = 500        | seats = 1.5         | seats must be a whole number
+            seats = 500        | public_url = "example.com/live" | public_url must be a URL
             seats = 500        | seats = 5 000       | line 9
             "voice",           | "vocie",            | node["one"].roles must be one of voice, bridge, broker, registry, directory, not "vocie"
             203.0.113.7:7400   | 203.0.113.7         | address must be IP:PORT

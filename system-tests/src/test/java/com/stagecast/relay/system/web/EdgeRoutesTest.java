@@ -64,7 +64,7 @@ class EdgeRoutesTest {
 
     /** Fixed answers, and the tunnel, whose far end makes the checks. */
     private static final String OPEN =
-            "OPTIONS .*|GET /(room\\.(css|js))?|GET /v1/(whep|whip|sessions/\\{name}|tunnel/\\{to})";
+            "OPTIONS .*|GET /(room\\.(css|js))?|GET /v1/(servers|whep|whip|sessions/\\{name}|tunnel/\\{to})";
 
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -195,7 +195,9 @@ class EdgeRoutesTest {
     @Test
     void whipIsAnsweredAsItsRfcSays() throws Exception {
         HttpResponse<String> created = send("POST", "/v1/whip", speakersToken(), "application/sdp", SENDING);
-        String session = created.headers().firstValue("Location").orElseThrow();
+        String session = created.uri()
+                .resolve(created.headers().firstValue("Location").orElseThrow())
+                .toString();
         String twoVoices = SENDING + "m=audio 9 UDP/TLS/RTP/SAVPF 111\na=mid:1\n";
 
         assertThat(created.body()).contains("a=rtcp-mux-only");

@@ -263,7 +263,9 @@ class EdgesTest {
     }
 
     private static String location(HttpResponse<?> response) {
-        return response.headers().firstValue("Location").orElseThrow();
+        return response.uri()
+                .resolve(response.headers().firstValue("Location").orElseThrow())
+                .toString();
     }
 
     private static HttpResponse<String> post(String url, String token, String offer) throws Exception {

@@ -40,7 +40,7 @@ final class SimEdges {
         this.cluster = cluster;
         for (SimNode node : cluster.nodes(Role.VOICE)) {
             sockets.put(node.node().name(), new ArrayList<>());
-            EdgeConfig config = new EdgeConfig(node.node().address(), Map.of(), _ -> true);
+            EdgeConfig config = new EdgeConfig(node.node().address(), _ -> null, _ -> true);
             edges.put(
                     node.node().name(),
                     new Edge(

@@ -28,12 +28,15 @@ final class TcpOnly {
         return serve(client -> {
             // Nothing follows the request until it is answered, so the reader takes no more than that.
             BufferedReader in = new BufferedReader(new InputStreamReader(client.getInputStream(), US_ASCII));
-            String request = in.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
+            String request =
+                    in.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
             requests.add(request);
             int port = Integer.parseInt(request.replaceAll("CONNECT .*:(\\d+) .*", "$1"));
             String status = ports.contains(port) ? "200 OK" : "403 Forbidden";
             client.getOutputStream().write(("HTTP/1.1 " + status + "\r\n\r\n").getBytes(US_ASCII));
-            return ports.contains(port) ? forward(client, new InetSocketAddress(InetAddress.getLoopbackAddress(), port)) : 0;
+            return ports.contains(port)
+                    ? forward(client, new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+                    : 0;
         });
     }
 

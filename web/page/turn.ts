@@ -1,0 +1,58 @@
+import { type Options, Speaker, type Status } from "../src/index.js";
+import type { Backstage, Pass } from "./backstage.js";
+
+/** A speaker who connects again yields to their own last connection too, but for 300 ms at most. */
+const YIELDS_TO_ANOTHER_MS = 1500;
+
+export interface TurnEvents extends Pick<Options, "onState" | "onStatus"> {
+  /** The turn cannot go on, and should be closed. */
+  onLost(why: string): void;
+}
+
+/** One turn at the floor: an open microphone, from asking for the floor until leaving or losing it. */
+export class Turn {
+  readonly speaker: Speaker;
+  /** The newest grant known to be ours, or 0. */
+  #grant = 0;
+  #yieldingSinceMs: number | undefined;
+  #closed = false;
+
+  constructor(
+    private readonly stream: MediaStream,
+    private readonly backstage: Backstage,
+    private readonly pass: Pass,
+    private readonly events: TurnEvents,
+  ) {
+    this.speaker = new Speaker(stream, { ...pass, onState: events.onState, onStatus: (now) => this.#onStatus(now) });
+  }
+
+  async takeFloor(): Promise<void> {
+    this.#grant = Math.max(await this.backstage.takeFloor(this.pass), this.#grant);
+    if (this.#closed) await this.backstage.release(this.pass, this.#grant);
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.speaker.close();
+    for (const track of this.stream.getTracks()) track.stop();
+    void this.backstage.release(this.pass, this.#grant);
+  }
+
+  /** Grants are compared, since a floor that is taken again at once may never show as ours. */
+  #onStatus(status: Status): void {
+    const nowMs = performance.now();
+    this.#yieldingSinceMs = status.yielding ? (this.#yieldingSinceMs ?? nowMs) : undefined;
+    if (status.speaker === status.participant) this.#grant = Math.max(this.#grant, status.grant);
+    if (this.#grant > 0 && status.grant > this.#grant) {
+      const what = status.speaker
+        ? `${this.backstage.nameOf(status.speaker)} has the floor now`
+        : "The floor was taken from you";
+      this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`);
+    } else if (nowMs - (this.#yieldingSinceMs ?? nowMs) > YIELDS_TO_ANOTHER_MS) {
+      this.events.onLost(
+        `Another tab or device is on air as ${status.participant}, so this microphone is off. Leave the floor there first, or ask for a link of your own.`,
+      );
+    }
+    this.events.onStatus?.(status);
+  }
+}

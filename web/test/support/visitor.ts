@@ -1,0 +1,64 @@
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { eventually } from "./cluster.js";
+
+/** Somebody who has the room page open on a phone. With `SCREENSHOTS` set to a folder, what they are told is saved. */
+export class Visitor {
+  private constructor(readonly page: Page) {}
+
+  static async open(test: TestContext, browser: Browser, link: string, name?: string): Promise<Visitor> {
+    const page = await browser.newPage({ viewport: { width: 360, height: 740 } });
+    test.after(() => page.close());
+    await page.addInitScript(() => {
+      const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+      navigator.mediaDevices.getUserMedia = async (wanted) => {
+        const stream = await open(wanted);
+        window.microphone = stream.getAudioTracks()[0];
+        return stream;
+      };
+    });
+    await page.goto(link, { waitUntil: "networkidle" });
+    if (name) await page.getByLabel("Your name").fill(name);
+    return new Visitor(page);
+  }
+
+  press(button: string): Promise<void> {
+    return this.page.getByRole("button", { name: button, exact: true }).click();
+  }
+
+  text(): Promise<string> {
+    return this.page.locator("main").innerText();
+  }
+
+  async sees(wanted: RegExp, limitMs?: number): Promise<void> {
+    await eventually(String(wanted), async () => wanted.test(await this.text()), limitMs).catch(async (error) => {
+      throw new Error(`${error.message}; the page says: ${await this.text()}`);
+    });
+    const folder = process.env.SCREENSHOTS;
+    if (folder) await this.page.screenshot({ path: join(folder, `${wanted.source.replace(/\W+/g, "-")}.png`) });
+  }
+
+  hearsSpeech(): Promise<unknown> {
+    const level = async () => Number(await this.page.getByRole("meter").getAttribute("aria-valuenow"));
+    return eventually("a level", async () => (await level()) > 40);
+  }
+
+  hasOpenMicrophone(): Promise<boolean> {
+    return this.page.evaluate(() => window.microphone?.readyState === "live");
+  }
+
+  /** A fake device cannot be unplugged, so this does to its track what the browser would. */
+  unplugMicrophone(): Promise<void> {
+    return this.page.evaluate(() => {
+      window.microphone?.stop();
+      window.microphone?.dispatchEvent(new Event("ended"));
+    });
+  }
+}
+
+declare global {
+  interface Window {
+    microphone: MediaStreamTrack | undefined;
+  }
+}
