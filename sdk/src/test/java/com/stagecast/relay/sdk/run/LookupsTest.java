@@ -44,8 +44,8 @@ class LookupsTest {
 
     @Test
     void aClientThatGetsNoAnswerFollowsItsDoorsNameThroughAFailureAndAMove() throws Exception {
-        InetAddress before = InetAddress.getByName("127.0.0.1");
-        InetAddress after = InetAddress.getByName("127.0.0.2");
+        InetAddress before = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+        InetAddress after = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
         AtomicInteger asked = new AtomicInteger();
         try (ServerSocket gateway = new ServerSocket(0, 50, before);
                 DatagramSocket oldDoor = new DatagramSocket(gateway.getLocalPort(), before);
