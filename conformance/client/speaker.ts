@@ -7,7 +7,7 @@ import { Network } from "./network.js";
 import { Role, Session } from "./session.js";
 import { type Address, EMPTY, nameOf, type Reader, type Reason, Writer } from "./wire.js";
 
-const Message = { PING: 0, STATUS: 1, CLOCK: 2, FRAMES: 3, MISSING: 4, GOODBYE: 5, REFUSED: 6 } as const;
+export const Message = { PING: 0, STATUS: 1, CLOCK: 2, FRAMES: 3, MISSING: 4, GOODBYE: 5, REFUSED: 6 } as const;
 const PING_MS = 200;
 const REDIAL_MS = 700;
 const MAX_FRAMES_BYTES = 1232 - 17 - 16;
@@ -17,6 +17,8 @@ export const writeSpeakerHello = (token: string, pass: Buffer, source: bigint, b
 
 export const writeSpeakerPing = (base: number, idle: boolean): Buffer =>
   new Writer().u8(Message.PING).varint(base).bool(idle).done(120);
+
+export const writeClock = (asked: bigint): Buffer => new Writer().u8(Message.CLOCK).u64(asked).varint(nowUs()).done();
 
 export function readStatus(reader: Reader) {
   const broker = () => reader.optional(() => reader.address());
@@ -180,7 +182,7 @@ export class Speaker {
         link.dialling = undefined;
       }
       const status = readStatus(message);
-      session.send(new Writer().u8(Message.CLOCK).u64(status.asked).varint(nowUs()).done());
+      session.send(writeClock(status.asked));
       this.adopt(status);
     } else if (type === Message.MISSING) {
       const [first, last] = [message.varint(), message.varint()];

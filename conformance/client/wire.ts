@@ -1,7 +1,7 @@
 /** The encodings of docs/protocol.md. */
 
 export const Type = { PROBE: 1, OFFER: 2, HELLO: 3, SEALED: 4, AUDIO: 5, LOCATE: 6, ROUTE: 7, BUSY: 8 } as const;
-export const VERSION = 1;
+export const VERSION = 2;
 export const EMPTY: Buffer = Buffer.alloc(0);
 
 const REASONS = [

@@ -1,25 +1,17 @@
 /** The client, written from the documents, against real nodes. It asserts order and recovery, never a time. */
 import assert from "node:assert/strict";
 import { mkdtemp, rm } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Api } from "../check/api.js";
-import { Cluster, type NodeSpec, PORTS_PER_NODE, until } from "../check/cluster.js";
+import { Cluster, until } from "../check/cluster.js";
 import { played } from "../check/record.js";
 import { Report } from "../check/report.js";
 import { Show } from "../check/show.js";
+import { freePorts, NODES } from "./small-cluster.js";
 
 const ROOM = "Finale été/決勝 100%";
-const NODES: NodeSpec[] = [
-  { name: "core-a", roles: ["registry", "broker"], lane: "a" },
-  { name: "core-b", roles: ["broker"], lane: "b" },
-  { name: "bridge-a", roles: ["bridge", "directory"], cell: "cell-1", lane: "a" },
-  { name: "bridge-b", roles: ["bridge"], cell: "cell-1", lane: "b" },
-  { name: "voice-1", roles: ["voice"], cell: "cell-1" },
-  { name: "voice-2", roles: ["voice"], cell: "cell-1" },
-];
 
 test("a listener joins, hears the room, and comes through a hand-off and its server's death", async (t) => {
   const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-conformance-")), NODES, await freePorts());
@@ -61,19 +53,3 @@ test("a listener joins, hears the room, and comes through a hand-off and its ser
   await cluster.kill(NODES.map(({ name }) => name));
   await rm(cluster.dir, { recursive: true });
 });
-
-/** The first of a run of ports that nothing listens on, below those that the kernel hands out. */
-async function freePorts(): Promise<number> {
-  const count = NODES.length * PORTS_PER_NODE;
-  for (let first = 5600; ; first += count) {
-    const free = await Promise.all(Array.from({ length: count }, (_, offset) => isFree(first + offset)));
-    if (free.every(Boolean)) return first;
-  }
-}
-
-function isFree(port: number): Promise<boolean> {
-  return new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
-  });
-}

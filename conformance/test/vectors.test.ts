@@ -66,7 +66,7 @@ test("a listener's messages mean what was recorded", () => {
   same(writeJoin(listener.token, EMPTY), body);
   same(readWelcome(message(received[0].message)), listener.welcome);
   const receipt = bytes(listener.welcome.joined.receipt);
-  same(readReceipt(receipt, listener.participant, bytes(listener.receiptClusterKey)), listener.receipt);
+  same(readReceipt(receipt, listener.participant, clusterKey), listener.receipt);
   same(writePing(listener.pong.askedUs, true, "", ""), sent[0].message);
   same(readPong(message(received[1].message)), listener.pong);
   for (const audio of listener.audio) same(openAudio(datagram(audio.datagram), audioKeys), audio.meaning);

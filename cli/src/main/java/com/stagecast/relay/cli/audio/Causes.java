@@ -17,6 +17,7 @@ final class Causes {
             case "ROOM_ENDED" -> "the room has ended";
             case "REPLACED" -> "the same participant has connected from somewhere else";
             case "REMOVED" -> "a moderator has removed this participant";
+            case "WRONG_VERSION" -> "the relay speaks another version of the protocol; upgrade the older of the two";
             default ->
                 "the relay says: " + cause.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         };

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * and every tick.
  */
 public final class Mesh implements Machine {
+    /** Starts the names of the counters of datagrams in another version of the protocol. */
+    public static final String OTHER_VERSIONS = "other_versions_total:";
+
     private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
     /** Keeps two live copies of a node from passing a link to and fro, which would leave it up but useless. */
     private static final long TAKE_BACK_AFTER_NS = 50 * Timing.MS;
@@ -126,6 +129,7 @@ public final class Mesh implements Machine {
         try {
             int type = in.u8();
             long id = in.u64();
+            countOtherVersion(type, in);
             Link link = bySession.get(id);
             Call call = calls.get(id);
             if (type == Datagram.PROBE) {
@@ -162,6 +166,17 @@ public final class Mesh implements Machine {
             }
         }
         return next;
+    }
+
+    /** A client gets no further than the door, so a handshake is a node's. */
+    private void countOtherVersion(int type, Reader in) {
+        boolean statesVersion = type == Datagram.PROBE || type == Datagram.OFFER || type == Datagram.LOCATE;
+        if (statesVersion && in.peek() != Datagram.VERSION) {
+            String age = in.peek() < Datagram.VERSION ? "older_" : "newer_";
+            env.counters()
+                    .get(OTHER_VERSIONS + age + (type == Datagram.LOCATE ? "client" : "node"))
+                    .increment();
+        }
     }
 
     private void onSealed(Link link, @Nullable Session session, Reader datagram) {

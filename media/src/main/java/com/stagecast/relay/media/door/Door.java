@@ -70,7 +70,9 @@ public final class Door {
             unanswered.increment();
             return;
         }
-        route(Locate.read(in)).write(out, nonce);
+        Locate locate = Locate.read(in);
+        // The answer states our version, and gives a reason that every version knows.
+        (locate == null ? new Route.Unknown(Reason.WRONG_SERVER) : route(locate)).write(out, nonce);
         env.send(from, out.array(), out.length());
         answered.increment();
     }

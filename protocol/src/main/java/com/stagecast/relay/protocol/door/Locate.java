@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
@@ -39,12 +40,14 @@ public record Locate(Purpose purpose, Step step, String room, String preferredCe
         return out.choice(purpose).choice(step).text(room).text(preferredCell).padTo(BYTES);
     }
 
-    /** Reads one past its type and nonce. Later versions may add fields in place of the padding. */
-    public static Locate read(Reader in) {
+    /** Reads one past its type and nonce. Null if it is of another version. */
+    public static @Nullable Locate read(Reader in) {
         if (in.limit() < BYTES) {
             throw new MalformedException("a locate is not padded");
         }
-        in.u8();
+        if (in.u8() != Datagram.VERSION) {
+            return null;
+        }
         return new Locate(in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text());
     }
 }

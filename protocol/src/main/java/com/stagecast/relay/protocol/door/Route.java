@@ -61,7 +61,9 @@ public sealed interface Route {
 
     /** Reads one past its type and nonce. */
     static Route read(Reader in) {
-        in.u8();
+        if (in.u8() != Datagram.VERSION) {
+            return new Unknown(Reason.WRONG_VERSION);
+        }
         return switch (in.u8()) {
             case 1 -> readSeats(in);
             case 2 -> new Brokers(in.bool() ? in.address() : null, in.bool() ? in.address() : null);

@@ -3,7 +3,7 @@ package com.stagecast.relay.protocol.wire;
 /** The first byte of every datagram, and the sizes that all of them obey. */
 public final class Datagram {
     /** The version of the native protocol. */
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     public static final int PROBE = 1;
     public static final int OFFER = 2;

@@ -60,6 +60,13 @@ public final class Reader {
         return u8() != 0;
     }
 
+    /** The next byte, which stays unread. */
+    public int peek() {
+        int next = u8();
+        position--;
+        return next;
+    }
+
     public int u16() {
         return (int) bigEndian(2);
     }

@@ -15,5 +15,7 @@ public enum Reason {
     DRAINING,
     /** A newer connection of the same participant took over. */
     REPLACED,
-    REMOVED
+    REMOVED,
+    /** The relay speaks another version of the protocol. A client sees that for itself, so no server sends it. */
+    WRONG_VERSION
 }

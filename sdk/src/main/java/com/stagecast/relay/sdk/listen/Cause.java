@@ -28,6 +28,8 @@ public enum Cause {
     REPLACED,
     /** A moderator removed the participant. */
     REMOVED,
+    /** The relay speaks another version of the protocol: the older of the two needs an upgrade. */
+    WRONG_VERSION,
     /** The listener's thread died of an {@link Error} or a broken socket, which its uncaught exception handler is given. */
     FAILED;
 
@@ -44,6 +46,7 @@ public enum Cause {
             case DRAINING -> DRAINING;
             case REPLACED -> REPLACED;
             case REMOVED -> REMOVED;
+            case WRONG_VERSION -> WRONG_VERSION;
         };
     }
 }

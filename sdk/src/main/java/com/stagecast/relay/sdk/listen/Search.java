@@ -174,7 +174,7 @@ final class Search implements Locator.Events {
                 retry(Cause.of(reason), 0, confirmed);
             }
             case NO_SUCH_ROOM -> retry(unknownRoomCause(), retryNs, isUnknownForGood(nowNs));
-            case UNAVAILABLE, WRONG_SERVER -> {
+            case UNAVAILABLE, WRONG_SERVER, WRONG_VERSION -> {
                 locator.avoid(candidateCell);
                 retry(Cause.of(reason), retryNs, false);
             }
@@ -234,7 +234,9 @@ final class Search implements Locator.Events {
         if (reason == Reason.NO_SUCH_ROOM) {
             onSetback.accept(unknownRoomCause(), isUnknownForGood(env.nowNs()));
         } else {
-            onSetback.accept(reason == null ? Cause.UNREACHABLE : Cause.of(reason), false);
+            // A door proves nothing, so its word does not end a listener who has been in.
+            boolean isFinal = reason == Reason.WRONG_VERSION && cell.isEmpty();
+            onSetback.accept(reason == null ? Cause.UNREACHABLE : Cause.of(reason), isFinal);
         }
         if (reason != null && hasTicket() && goal == Goal.ANY_SERVER && !isTicketsTurn()) {
             locator.stop(); // no cell takes joins, but ours may take the ticket

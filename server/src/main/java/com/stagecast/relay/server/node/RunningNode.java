@@ -145,6 +145,8 @@ public final class RunningNode implements AutoCloseable {
             Counter caughtUp = loop.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
             health.readyWhen(label(role) + " has not caught up with the catalog", () -> caughtUp.value() > 0);
         }
+        var _ = timer("versions")
+                .scheduleWithFixedDelay(new VersionWatch(() -> counters().values()), 5, 5, TimeUnit.SECONDS);
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
     }
 
@@ -161,9 +163,13 @@ public final class RunningNode implements AutoCloseable {
                 drained.complete(null);
             }
         };
-        ScheduledExecutorService timer = keep(Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("departure").daemon().factory()));
-        var _ = timer.scheduleWithFixedDelay(() -> loop.post(look), 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+        var _ = timer("departure")
+                .scheduleWithFixedDelay(() -> loop.post(look), 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private ScheduledExecutorService timer(String name) {
+        return keep(Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(name).daemon().factory()));
     }
 
     private void warmUp(Counter realJoins) {
