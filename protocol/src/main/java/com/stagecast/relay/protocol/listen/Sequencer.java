@@ -20,6 +20,7 @@ public final class Sequencer {
     private long markSequence;
     private long epochA;
     private long epochB;
+    private boolean expectsStart;
 
     /** What became of an offered frame. */
     public enum Verdict {
@@ -72,11 +73,16 @@ public final class Sequencer {
         return Verdict.TAKEN;
     }
 
+    /** Nothing is on its way, so a first frame that follows a hole has overtaken the real first, and waits as any other. */
+    public void expectStart() {
+        expectsStart = true;
+    }
+
     /** Whether a waiting frame's turn has come. */
     public boolean isReady(long nowNs) {
         return !waiting.isEmpty()
                 && (!waiting.get(0).previous.isAfter(mark())
-                        || mark().equals(Mark.NONE)
+                        || (mark().equals(Mark.NONE) && !expectsStart)
                         || waiting.size() > MAX_WAITING
                         || nowNs >= dueNs());
     }

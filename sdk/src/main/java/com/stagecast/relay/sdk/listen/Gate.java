@@ -107,6 +107,9 @@ final class Gate {
             announced = head.previous();
             announcedUntilNs = nowNs + Timing.MAX_AGE_NS - from.rttNs();
         }
+        if (head.lull() && head.previous().equals(Mark.NONE)) {
+            sequencer.expectStart();
+        }
         if (inTime && head.feedAlive()) {
             gaps.onWord(head.speaker(), nowNs);
         }
@@ -211,7 +214,8 @@ final class Gate {
             inTime = !frame.isTooOld(nowNs + HAND_OVER_NS);
             if (inTime) {
                 long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
-                long waitNs = leftNs > from.rttNs() && !head.busy() ? leftNs : Math.min(leftNs, REORDER_NS);
+                boolean mayRepair = leftNs > from.rttNs() && !head.busy() && !mark().equals(Mark.NONE);
+                long waitNs = mayRepair ? leftNs : Math.min(leftNs, REORDER_NS);
                 if (previous.equals(Mark.NONE)
                         && otherByNs > nowNs
                         && Mark.before(frame).isAfter(tooOld)) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.web;
 
+import com.stagecast.relay.protocol.wire.Datagram;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,7 @@ class RtpSourceTest {
     private final List<Long> heard = new ArrayList<>();
     private Show show;
     private SimProcess encoder;
+    private SimProcess phone;
     private int opusType = 111;
     private int sequence = 30_000;
     private int timestamp = 1_000_000;
@@ -43,7 +45,7 @@ class RtpSourceTest {
         show.edges.on(show.owner).registerRtp(7, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
         show.run(2000);
         encoder = show.cluster.client();
-        SimProcess phone = show.cluster.client();
+        phone = show.cluster.client();
         String token = show.cluster.token("ear", Show.ROOM, Claims.Access.LISTENER);
         phone.run(new ListenerMachine(phone, show.cluster.relay(), token, ListenerOptions.DEFAULT, this::onFrame));
         show.run(1000);
@@ -101,6 +103,21 @@ class RtpSourceTest {
         }
 
         assertThat(notOpus).isZero();
+        assertHeardWhole();
+    }
+
+    /** The first packet waits for the second, so the two travel together. */
+    @Test
+    void theFirstFrameIsHeardThoughTheSecondOvertakesIt() {
+        boolean[] held = {false};
+        show.cluster.world().setNetwork((_, to, datagram, arriveAfterNs) -> {
+            boolean first = !held[0] && to.equals(phone.address()) && sent.size() == 2 && datagram[0] == Datagram.AUDIO;
+            held[0] |= first;
+            arriveAfterNs.accept(first ? 5 * MS : MS / 10);
+        });
+        speak(20);
+
+        assertThat(held[0]).isTrue();
         assertHeardWhole();
     }
 
