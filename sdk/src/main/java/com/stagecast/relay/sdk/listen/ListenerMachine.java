@@ -338,6 +338,8 @@ public final class ListenerMachine implements Machine {
             show(ListenerState.LISTENING, Cause.NONE);
         } else if (state == ListenerState.LISTENING && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
             show(ListenerState.RECONNECTING, answers(server, nowNs) ? Cause.NO_FEED : Cause.SERVER_LOST);
+        } else if (seating != null && !answers(server, nowNs) && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
+            show(ListenerState.RECONNECTING, Cause.SERVER_LOST); // before its first audio
         }
         if (state == ListenerState.RECONNECTING) {
             gate.gaps.onCutOff();
