@@ -125,7 +125,8 @@ public final class RoomServer implements Machine, CellRecords {
 
     @Override
     public boolean isCurrent() {
-        return stewardship.oversees(VOICE_SERVERS);
+        return stewardship.oversees(VOICE_SERVERS)
+                && vitalsByServer.values().stream().allMatch(vitals -> vitals.strayPeers() == 0);
     }
 
     @Override

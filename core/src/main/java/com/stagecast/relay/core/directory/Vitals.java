@@ -12,15 +12,19 @@ import java.util.Map;
  * @param frameAgeMs how old the last frame was when it got there
  * @param dropped datagrams and frames since it started, but for the slower lane's copies
  * @param onAir how many speakers who have the floor come in through its WHIP, RTP or WebSocket edge
+ * @param strayPeers how many servers of its cell tell it that they have listeners and reach no directory
  */
-public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped, int onAir, CanaryState canary) {
-    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, CanaryState.NONE);
+public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped, int onAir, int strayPeers, CanaryState canary) {
+    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, 0, CanaryState.NONE);
 
     /** The gauge that a voice server keeps for this. */
     public static final String FRAME_AGE_GAUGE = "frame_age_ms";
 
     /** The gauge that its edge keeps. */
     public static final String ON_AIR_GAUGE = "ingest_on_air";
+
+    /** The gauge that its roster keeps. */
+    public static final String STRAY_PEERS_GAUGE = "cell_servers_stray";
 
     public static Vitals of(Env env, boolean fed) {
         Map<String, Long> counters = env.counters().snapshot();
@@ -31,11 +35,12 @@ public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped,
                 .sum();
         int ageMs = Math.clamp(env.counters().get(FRAME_AGE_GAUGE).value(), 0, Integer.MAX_VALUE);
         int onAir = (int) env.counters().get(ON_AIR_GAUGE).value();
-        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped, onAir, CanaryState.shownIn(counters));
+        int strayPeers = (int) env.counters().get(STRAY_PEERS_GAUGE).value();
+        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {
-        return new Vitals(fed, loadPercent, frameAgeMs, dropped, onAir, state);
+        return new Vitals(fed, loadPercent, frameAgeMs, dropped, onAir, strayPeers, state);
     }
 
     /** Leaves out the canary, which goes at the end of the message so that older nodes can ignore it. */
@@ -44,10 +49,10 @@ public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped,
                 .varint(loadPercent)
                 .varint(frameAgeMs)
                 .varint(dropped)
-                .varint(onAir);
+                .varint(onAir).varint(strayPeers);
     }
 
     public static Vitals read(Reader in) {
-        return new Vitals(in.bool(), in.count(), in.count(), in.varint(), in.count(), CanaryState.NONE);
+        return new Vitals(in.bool(), in.count(), in.count(), in.varint(), in.count(), in.count(), CanaryState.NONE);
     }
 }

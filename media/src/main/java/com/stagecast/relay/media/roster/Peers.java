@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
@@ -220,6 +221,7 @@ public final class Peers {
         long freeHere = Math.max(0, seats - seatsTaken);
         long free = freeHere;
         long owed = 0;
+        int stray = 0;
         for (Map.Entry<String, Report> each : reports.entrySet()) {
             Node node = mesh.catalog().node(each.getKey());
             if (node != null && !node.name().equals(self.name())) {
@@ -228,11 +230,14 @@ public final class Peers {
                         - each.getValue().load().seatsTaken();
                 free += Math.max(0, left);
                 owed += Math.max(0, -left);
+                Load load = each.getValue().load();
+                stray += load.seatsTaken() > 0 && !load.committing() ? 1 : 0;
             }
         }
         seatsOwed = (int) (owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
         inheritance = machines.worstLoss(standingBy);
         env.counters().get("inheritance").set(inheritance);
+        env.counters().get(Vitals.STRAY_PEERS_GAUGE).set(stray);
     }
 
     private void note(String node, Report report) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.cells;
 
+import java.util.stream.Collectors;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,6 +136,26 @@ class CutOffLeaderTest {
         assertThat(changesOfLeader(Role.DIRECTORY, 6)).isZero();
         assertThat(fans).allMatch(Show.Fan::hears);
         assertThat(counts().silentCells()).containsExactly(ONE);
+    }
+
+    @Test
+    void aCellOwnsUpToAServerThatOnlyItsPeersReach() {
+        start(10);
+        List<Show.Fan> fans = show.seat(30, ONE);
+        Node server = show.cluster.node(Show.tally(fans, Seating::server).keySet().iterator().next()).node();
+        cut(server, show.nodes(Role.DIRECTORY, ONE).stream().map(Node::name).collect(Collectors.toSet()));
+
+        for (int second = 0; second < 10; second++) {
+            show.runFor(SECOND);
+            Read.Counts counts = counts();
+            assertThat(counts.listeners() == fans.size() || counts.silentCells().contains(ONE)).as("%s", counts).isTrue();
+        }
+        assertThat(fans).allMatch(Show.Fan::hears);
+
+        cut(server, Set.of());
+        show.runFor(3 * SECOND);
+        show.assertListsExactly(fans);
+        assertThat(counts().silentCells()).isEmpty();
     }
 
     @Test
