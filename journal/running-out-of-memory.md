@@ -21,8 +21,8 @@ These were made together, and their gains were not measured apart.
 | A limit that is stored in the log and in snapshots | It works, but changes the snapshot's format for every cluster |
 | **The leader logs a refusal in the write's place** | Members and retries agree, the leader knows what is in flight, and a cluster that is never full stores nothing new |
 
-Nodes report their capacity up the links that bring the catalog down. That lets one cell's word stop new rooms everywhere, which goes against isolation. The other way, a large registry kills a small cell.
-So a claim counts for no less than 8 MiB, the refusal names the node, and a room's weight includes its longest speaker, so that no hand-off is ever refused.
+Nodes report their capacity up the links that bring the catalog down. Believing every cell would let one cell's word stop new rooms everywhere, against P8. Believing none lets a large registry kill them all.
+So the smallest cell is left out, and a bad deploy that shrinks its heaps hurts only itself. A claim counts for no less than 8 MiB, the refusal names the node, and a room's weight includes its longest speaker, so that no hand-off is ever refused.
 
 Setting the worst history aside has a price: a registry with a heap of 512 MiB now stops at about 60,000 rooms, though with short names it could hold more.
 [The measurements](../docs/sizing.md#memory) put a full catalog at 184 to 198 MiB in a role, against a weight of 198.

@@ -87,6 +87,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.cell }} has voice servers on fewer than three machines, and keeps no room for losing one"}
+      - alert: CatalogOutgrowsNode
+        expr: stagecast_catalog_bytes > 0.8 * stagecast_catalog_capacity_bytes
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} has little memory left for rooms; end some, or give it a larger heap"}
       - alert: LoopSaturated
         expr: avg_over_time(stagecast_loop_load_percent[1m]) > 85
         labels: {severity: page}

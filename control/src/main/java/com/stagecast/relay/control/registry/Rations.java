@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Keeps the catalog within what every node can hold. The leader decides, and puts each refusal in the log in the write's
+ * Keeps the catalog within what the nodes can hold. The leader decides, and puts each refusal in the log in the write's
  * place. So members need not agree on anybody's memory, and a retry gets the same answer at any of them.
  */
 final class Rations {

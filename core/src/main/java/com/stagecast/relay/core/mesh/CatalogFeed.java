@@ -114,9 +114,9 @@ public final class CatalogFeed {
         return catalog;
     }
 
-    /** That of the node with the least, among this one and those that the catalog goes on to. */
+    /** What the catalog must fit, going by this node and those that the catalog goes on to. */
     public Capacity leastCapacity() {
-        return capacities.least();
+        return capacities.limit();
     }
 
     /** Calls back after each change. */

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FullCatalogTest {
     private static final int FITTING = (int) (Capacity.LEAST / 8 * 7 / Weight.ofRoom(name(0), List.of()));
 
-    private final SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
+    private SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
 
     @ParameterizedTest
     @EnumSource(names = {"REGISTRY", "BROKER", "DIRECTORY", "BRIDGE", "VOICE"})
@@ -78,6 +78,19 @@ class FullCatalogTest {
             assertThat(call("one more", oneMore)).isEqualTo(refused);
         }
         assertThat(cluster.call(oneMore)).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void oneCellsWordStopsNoRoomButThatOfTwoDoes() {
+        cluster = SimCluster.start(Scale.of(3, 2, 100), 1);
+        for (Role role : List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY)) {
+            restart(cluster.nodes(role).getLast(), 0);
+        }
+
+        assertThat(fill()).allMatch(Answer.Ok.class::isInstance);
+
+        restart(cluster.nodes(Role.VOICE).getFirst(), 0);
+        assertThat(refusal(cluster.call(new Write.CreateRoom("one more")))).contains("memory of");
     }
 
     @Test
