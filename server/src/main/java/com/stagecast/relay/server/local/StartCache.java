@@ -47,14 +47,24 @@ public record StartCache(Path folder) {
 
     /** The training run. The JVM writes the cache as it exits. */
     public static void main(String[] args) {
-        NodeMain.exitWithOwner();
+        NodeMain.whenOwnerDies(StartCache::abandon);
         try {
             ServiceLoader.load(Training.class).findFirst().orElseThrow().run();
             System.exit(0);
         } catch (IOException | RuntimeException e) {
             e.printStackTrace();
-            Runtime.getRuntime().halt(1);
+            abandon();
         }
+    }
+
+    /** Even a halt writes the cache, and a thread that goes on to link a lambda after that crashes the JVM. */
+    private static void abandon() {
+        try {
+            new ProcessBuilder("sh", "-c", "kill -KILL " + ProcessHandle.current().pid()).start().onExit().join();
+        } catch (IOException e) {
+            e.printStackTrace();
+        }
+        Runtime.getRuntime().halt(1);
     }
 
     /** Empty until that kind of JVM has its cache. The launcher says why the log is off. */

@@ -40,9 +40,13 @@ public final class NodeMain {
 
     /** Ends this process within seconds of the {@link #OWNER}'s end, if it has one. */
     public static void exitWithOwner() {
+        whenOwnerDies(() -> Runtime.getRuntime().halt(1));
+    }
+
+    /** The same, with another way to end. */
+    public static void whenOwnerDies(Runnable halt) {
         Long owner = Long.getLong(OWNER);
         if (owner != null) {
-            Runnable halt = () -> Runtime.getRuntime().halt(1);
             ProcessHandle.of(owner)
                     .ifPresentOrElse(
                             process -> {
