@@ -99,7 +99,9 @@ function judgeFence(
         fencedMs.get(term) ?? Math.min(...[...firstPlayedMs].filter(([other]) => other > term).map(([, atMs]) => atMs));
       fencedMs.set(term, sinceMs);
       if (arrival.atMs <= sinceMs) continue;
-      if (ageMs(arrival) >= Math.min(MAX_AGE_MS, (arrival.lifeUs ?? Number.MAX_VALUE) / 1000))
+      // A frame's own deadline excuses it only if the client kept to that.
+      const lifeMs = arrival.verdict === "play" ? MAX_AGE_MS : (arrival.lifeUs ?? Number.MAX_VALUE) / 1000;
+      if (ageMs(arrival) >= Math.min(MAX_AGE_MS, lifeMs))
         report.count("fenced frames that arrived too old to play");
       else
         report.violate(

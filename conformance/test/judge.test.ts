@@ -109,6 +109,11 @@ const PLANTS: [string, Promised[], Plant][] = [
     ["speaker fence"],
     ({ repeat }) => repeat(99, { atMs: 2110, verdict: "old", lifeUs: 131_000 }),
   ],
+  [
+    "a fenced frame that was played past its own short life",
+    ["order", "speaker fence"],
+    ({ repeat }) => repeat(99, { atMs: 2110, verdict: "play", lifeUs: 130_000 }),
+  ],
   ["a duplicate", ["order"], ({ repeat }) => repeat(10, { atMs: 210 })],
   [
     "two frames swapped",

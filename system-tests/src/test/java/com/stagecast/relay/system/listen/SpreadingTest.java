@@ -62,8 +62,8 @@ class SpreadingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 20, 100", "3, 100, 200"})
-    void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs) {
+    @CsvSource({"1, 20, 100, 1300", "3, 100, 200, 1600"})
+    void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs, long allMs) {
         Show show = showOf(2, frames, 400);
         if (frames > 1) {
             show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
@@ -72,7 +72,7 @@ class SpreadingTest {
         show.kill(show.serverOf(show.phones.getFirst()));
         long orphans = 400 - show.count("listeners");
 
-        List<Long> claims = steps(show, "takeovers_total", (int) (1600 / stepMs), stepMs);
+        List<Long> claims = steps(show, "takeovers_total", (int) (allMs / stepMs), stepMs);
 
         assertThat(claims).allMatch(each -> each < orphans / 3);
         assertThat(show.count("takeovers_total")).isEqualTo(orphans);
@@ -139,6 +139,22 @@ class SpreadingTest {
         show.run(250);
 
         assertThat(show.count("covers_total") - before).isEqualTo(1000);
+    }
+
+    @Test
+    void aFewWhoseCoverIsLostTooMissNothingEvenOnFullServers() {
+        Show show = showOf(2, 1, 1000);
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
+        show.run(100);
+        List<Phone> deaf = show.phones.subList(0, 10);
+
+        show.loses = (_, to, _) -> deaf.contains(show.byAddress.get(to));
+        show.run(250);
+        show.loses = (_, _, _) -> false;
+        show.run(1000);
+
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(350);
     }
 
     private static Show showOf(int servers, int frames, int listeners) {
