@@ -23,9 +23,10 @@ Only the chosen one was built. A join with a fresh receipt checks that signature
 
 ## A token whose key is gone
 
-Voice servers keep nothing on disk, so after a restart none can check such a token. The receipt therefore signs the token's digest, and the token's claims are read unchecked.
-The price is that a cell which is broken into can admit listeners to other cells, where before it needed some real token of theirs. Brokers take no cell's word, so it cannot speak.
-Keeping retired keys in the catalog would close this, for a new stored record and a second check on each rejoin.
+The receipt signs the token's digest, and at first every cell read the claims of such a token unchecked. That let a cell which was broken into forge a token and a receipt, and take any seat in any other cell, against P8.
+Now only the receipt's own cell does so. The others check the token's signature, if need be under a retired key. A good token costs a rejoin one check, and an expired one two.
+
+Each voice server remembers retired keys in a file of its own. The catalog would also tell a server that was added later, but for a new stored record, and a registry that reads the key set for every node.
 
 ## A replaced device
 

@@ -160,6 +160,11 @@ public record ClusterDir(Path path) {
         return path.resolve("data").resolve(node);
     }
 
+    /** The token keys that a voice server has trusted. */
+    public Path tokenKeyHistory(String node) {
+        return data(node).resolve("token-keys.json");
+    }
+
     /** Where a node keeps its copy of the registry, or of its cell's directory. */
     public Path records(String node, Role role) {
         return data(node).resolve(role.name().toLowerCase(Locale.ROOT));

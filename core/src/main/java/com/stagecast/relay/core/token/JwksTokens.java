@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks JWTs against a JSON Web Key Set of public keys, so that no node is able to mint one. */
 public final class JwksTokens implements Tokens {
     /** A token with no key id is tried against each key, so this bounds what a forgery costs. */
-    private static final int MAX_KEYS = 8;
+    static final int MAX_KEYS = 8;
 
     private static final int MAX_TOKEN_LENGTH = 4096;
 

@@ -13,4 +13,18 @@ public interface Tokens {
 
     /** Checks everything but expiry, which is for the caller to judge. */
     Claims verify(String token, long wallMs) throws BadTokenException;
+
+    /** Whether the token would have passed under a key that is no longer trusted. That alone admits nobody. */
+    default boolean wasSignedByRetiredKey(String token, long wallMs) {
+        return false;
+    }
+
+    default boolean accepts(String token, long wallMs) {
+        try {
+            verify(token, wallMs);
+            return true;
+        } catch (BadTokenException e) {
+            return false;
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -69,15 +70,31 @@ public final class Receipts {
 
     private Checked check(String token, @Nullable Receipt receipt, long wallMs, long cellMs) {
         long digest = Receipt.digest(token);
-        Bearer bearer = Bearer.of(
-                context.tokens(),
+        return new Checked(bearer(token, digest, receipt, wallMs, cellMs), digest, receipt);
+    }
+
+    /**
+     * A cell's own word is enough for it. Another cell's excuses a token's age or its key's retirement, but never a
+     * forgery, so that one which is broken into can take no seat here.
+     */
+    private Bearer bearer(String token, long digest, @Nullable Receipt receipt, long wallMs, long cellMs) {
+        Tokens tokens = context.tokens();
+        if (receipt == null || receipt.stamp().token() != digest) {
+            return Bearer.of(tokens, token, wallMs, 0, _ -> false);
+        }
+        if (!receipt.cell().equals(context.self().cell())) {
+            Bearer alone = Bearer.of(tokens, token, wallMs, receipt.room(), _ -> false);
+            if (alone.claims() == null ? !tokens.wasSignedByRetiredKey(token, wallMs) : !alone.expired()) {
+                return alone;
+            }
+        }
+        return Bearer.of(
+                tokens,
                 token,
                 wallMs,
-                receipt != null && receipt.stamp().token() == digest ? receipt.room() : 0,
-                claims -> receipt != null
-                        && !receipt.stamp().hasLapsed(cellMs)
+                receipt.room(),
+                claims -> !receipt.stamp().hasLapsed(cellMs)
                         && receipt.isFor(context.identity().trust(), claims.participant()));
-        return new Checked(bearer, digest, receipt);
     }
 
     /** One that cannot be read is as good as none, and costs a client with a good token nothing. */

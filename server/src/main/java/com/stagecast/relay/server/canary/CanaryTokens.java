@@ -43,6 +43,11 @@ public record CanaryTokens(Tokens others, Supplier<List<byte[]>> cellKeys) imple
         return new Claims(CanaryState.PARTICIPANT, TokenRoom.of(token), Claims.Access.LISTENER, wallMs, wallMs);
     }
 
+    @Override
+    public boolean wasSignedByRetiredKey(String token, long wallMs) {
+        return others.wasSignedByRetiredKey(token, wallMs);
+    }
+
     private static String seal(byte[] cellKey, String body) {
         return encode(Keys.derive(cellKey, "canary token", body.getBytes(UTF_8)));
     }

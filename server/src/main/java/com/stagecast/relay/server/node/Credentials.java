@@ -1,10 +1,13 @@
 package com.stagecast.relay.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.stagecast.relay.server.keys.SafeFiles;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Counters;
@@ -33,17 +36,20 @@ final class Credentials implements Tokens, AutoCloseable {
     private final Path jwks;
     private final NodeKeys keys;
     private final Counters counters;
-    private volatile Tokens tokens;
+    private final Path keyHistory;
+    private volatile TokenKeys tokens;
     private @Nullable TlsFiles tls;
     private List<String> loaded;
 
-    Credentials(Node node, Path jwks, NodeKeys keys, Counters counters) throws IOException {
+    /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt */
+    Credentials(Node node, Path jwks, Path keyHistory, NodeKeys keys, Counters counters) throws IOException {
+        this.keyHistory = keyHistory;
         this.node = node;
         this.jwks = jwks;
         this.keys = keys;
         this.counters = counters;
         loaded = readFiles();
-        tokens = verifier(jwks);
+        tokens = verifier(Files.isReadable(keyHistory) ? new String(Files.readAllBytes(keyHistory), UTF_8) : "");
         keyring = new Keyring(keys.read(node));
         counters.get("key_serial").set(keyring.current().serial());
         var _ = timer.scheduleWithFixedDelay(this::follow, CHECK_EVERY_S, CHECK_EVERY_S, TimeUnit.SECONDS);
@@ -52,6 +58,11 @@ final class Credentials implements Tokens, AutoCloseable {
     @Override
     public Claims verify(String token, long wallMs) throws BadTokenException {
         return tokens.verify(token, wallMs);
+    }
+
+    @Override
+    public boolean wasSignedByRetiredKey(String token, long wallMs) {
+        return tokens.wasSignedByRetiredKey(token, wallMs);
     }
 
     Keyring keyring() {
@@ -71,7 +82,7 @@ final class Credentials implements Tokens, AutoCloseable {
             List<String> current = readFiles();
             if (!current.equals(loaded)) {
                 followIdentity();
-                tokens = verifier(jwks);
+                tokens = verifier(tokens.history());
                 if (tls != null) {
                     tls.reload();
                 }
@@ -122,11 +133,25 @@ final class Credentials implements Tokens, AutoCloseable {
                 Files.readString(keys.tlsKeyFile()));
     }
 
-    private static Tokens verifier(Path jwks) throws IOException {
+    private TokenKeys verifier(String earlier) throws IOException {
         try {
-            return new JwksTokens(Files.readString(jwks));
+            TokenKeys next = new TokenKeys(Files.readString(jwks), earlier);
+            if (node.has(Role.VOICE) && !next.history().equals(earlier)) {
+                remember(next.history());
+            }
+            return next;
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(jwks + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** A voice server must start, and take new keys, even on a disk that is full. */
+    private void remember(String history) {
+        try {
+            Files.createDirectories(keyHistory.resolve("..").normalize());
+            SafeFiles.writePublic(keyHistory, history);
+        } catch (IOException e) {
+            LOG.warn("retired token keys will be forgotten at the next start: {}", e.toString());
         }
     }
 }

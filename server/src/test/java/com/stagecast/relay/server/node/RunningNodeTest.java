@@ -1,5 +1,9 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.protocol.env.Counters;
+import java.security.SecureRandom;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.core.token.Minter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -199,6 +203,27 @@ class RunningNodeTest {
         assertThatThrownBy(() -> tokens.verify(unaddressed, nowMs)).hasMessageContaining("'aud'");
         assertThat(tokens.verify(token("", Claims.Access.ADMIN), nowMs).access())
                 .isEqualTo(Claims.Access.ADMIN);
+    }
+
+    @Test
+    void aVoiceServerKnowsARetiredTokenKeyAfterARestartButAdmitsNobodyByIt() throws Exception {
+        String old = token("final", Claims.Access.LISTENER);
+        start("one", "two");
+        stop();
+        dir.rotateTokenKey();
+        dir.trustOnlyNewestTokenKey();
+        long nowMs = System.currentTimeMillis();
+        String forged = new Minter(SigningKey.generate(new SecureRandom()))
+                .mint(new Claims("ann", "final", Claims.Access.LISTENER, nowMs, nowMs));
+
+        for (int start = 0; start < 2; start++) {
+            try (Credentials credentials = new Credentials(
+                    dir.read().node("one").node(), dir.jwksFile(), dir.tokenKeyHistory("one"), dir.keys("one"), new Counters())) {
+                assertThat(credentials.accepts(old, nowMs)).isFalse();
+                assertThat(credentials.wasSignedByRetiredKey(old, nowMs)).isTrue();
+                assertThat(credentials.wasSignedByRetiredKey(forged, nowMs)).isFalse();
+            }
+        }
     }
 
     @Test

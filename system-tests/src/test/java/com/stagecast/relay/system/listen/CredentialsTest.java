@@ -1,5 +1,9 @@
 package com.stagecast.relay.system.listen;
 
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.core.token.Minter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -113,6 +117,29 @@ class CredentialsTest {
 
         assertAllHear(show, crowd);
         assertThat(join(show, unused).machine.cause()).isEqualTo(Cause.BAD_TOKEN);
+    }
+
+    @Test
+    void aCellThatIsBrokenIntoCannotVouchForAForgedTokenInAnother() {
+        Show show = new Show(2, 2, 9);
+        Phone victim = show.seat(1, 20).getFirst();
+        long nowMs = show.cluster.wallMs();
+        String forged = new Minter(SigningKey.generate(show.world.random()))
+                .mint(new Claims("fan0", Show.ROOM, Claims.Access.LISTENER, nowMs, nowMs + MINUTE_MS));
+        Receipt receipt = Receipt.sign(
+                show.nodes(Role.VOICE, 1).getFirst().context().identity(),
+                Receipt.read(new Reader(victim.machine.receipt())).room(),
+                "fan0",
+                1,
+                Receipt.Stamp.at(nowMs, Receipt.digest(forged)));
+        show.nodes(Role.VOICE, 1).forEach(show::kill);
+
+        Phone thief = start(show, forged, ListenerOptions.DEFAULT.resuming(receipt.toBytes()));
+        show.run(5000);
+
+        assertThat(thief.receivedAudio).isZero();
+        assertThat(thief.machine.cause()).isEqualTo(Cause.BAD_TOKEN);
+        assertAllHear(show, List.of(victim));
     }
 
     @Test

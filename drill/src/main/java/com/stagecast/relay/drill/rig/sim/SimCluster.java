@@ -7,7 +7,7 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Fleet;
@@ -61,7 +61,7 @@ public final class SimCluster implements Operations {
     private @Nullable Bottleneck lastHop;
     private Set<Address> voiceServers = Set.of();
     private Minter minter;
-    private Tokens tokens;
+    private TokenKeys tokens;
     private int nodesPlaced;
     private int clientsPlaced;
     private int calls;
@@ -76,8 +76,18 @@ public final class SimCluster implements Operations {
                         cell, scale.machineOf(role, rank), region, Address.ipv4(FIRST_NODE_IP + nodesPlaced++, PORT)));
         SigningKey clusterKey = SigningKey.generate(world.random());
         minter = new Minter(SigningKey.generate(world.random()));
-        tokens = new JwksTokens(minter.jwks());
-        fleet = new SimFleet(world, layout, clusterKey, (token, wallMs) -> tokens.verify(token, wallMs));
+        tokens = new TokenKeys(minter.jwks(), "");
+        fleet = new SimFleet(world, layout, clusterKey, new Tokens() {
+            @Override
+            public Claims verify(String token, long wallMs) throws BadTokenException {
+                return tokens.verify(token, wallMs);
+            }
+
+            @Override
+            public boolean wasSignedByRetiredKey(String token, long wallMs) {
+                return tokens.wasSignedByRetiredKey(token, wallMs);
+            }
+        });
         relay = new Relay(layout.doors(), new Trust(clusterKey.publicKey()));
         backend = client();
     }
@@ -159,10 +169,10 @@ public final class SimCluster implements Operations {
         return backend.wallMs();
     }
 
-    /** Mints with a new key from now on, and has every node forget the old one. */
+    /** Mints with a new key from now on, and has every node retire the old one. */
     public void replaceTokenKey() {
         minter = new Minter(SigningKey.generate(world.random()));
-        tokens = new JwksTokens(minter.jwks());
+        tokens = new TokenKeys(minter.jwks(), tokens.history());
     }
 
     /** Good for a day. */
