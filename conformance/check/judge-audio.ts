@@ -101,8 +101,7 @@ function judgeFence(
       if (arrival.atMs <= sinceMs) continue;
       // A frame's own deadline excuses it only if the client kept to that.
       const lifeMs = arrival.verdict === "play" ? MAX_AGE_MS : (arrival.lifeUs ?? Number.MAX_VALUE) / 1000;
-      if (ageMs(arrival) >= Math.min(MAX_AGE_MS, lifeMs))
-        report.count("fenced frames that arrived too old to play");
+      if (ageMs(arrival) >= Math.min(MAX_AGE_MS, lifeMs)) report.count("fenced frames that arrived too old to play");
       else
         report.violate(
           promise,

@@ -110,9 +110,12 @@ const PLANTS: [string, Promised[], Plant][] = [
     ({ repeat }) => repeat(99, { atMs: 2110, verdict: "old", lifeUs: 131_000 }),
   ],
   [
-    "a fenced frame that was played past its own short life",
-    ["order", "speaker fence"],
-    ({ repeat }) => repeat(99, { atMs: 2110, verdict: "play", lifeUs: 130_000 }),
+    "a fenced frame that another listener played past its own short life",
+    ["speaker fence"],
+    ({ record, fan }) => {
+      const arrivals = fan.arrivals.slice(99, 100).map((arrival) => ({ ...arrival, atMs: 2110, lifeUs: 130_000 }));
+      record.listeners.push({ ...fan, name: "far", kind: "visitor", startMs: 1990, endMs: 2120, arrivals });
+    },
   ],
   ["a duplicate", ["order"], ({ repeat }) => repeat(10, { atMs: 210 })],
   [
