@@ -643,5 +643,6 @@ components:
                   frame_age_ms: { type: integer, description: How old the last frame was when it got there. }
                   dropped: { type: integer, description: "Datagrams and frames since it started, but for the slower lane's copies." }
                   on_air: { type: integer, description: "Speakers who have the floor and come in through its WHIP, RTP or WebSocket edge." }
+                  stray_peers: { type: integer, description: "Servers of its cell that tell it that they have listeners and reach no directory." }
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }

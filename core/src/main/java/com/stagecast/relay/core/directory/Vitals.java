@@ -14,7 +14,8 @@ import java.util.Map;
  * @param onAir how many speakers who have the floor come in through its WHIP, RTP or WebSocket edge
  * @param strayPeers how many servers of its cell tell it that they have listeners and reach no directory
  */
-public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped, int onAir, int strayPeers, CanaryState canary) {
+public record Vitals(
+        boolean fed, int loadPercent, int frameAgeMs, long dropped, int onAir, int strayPeers, CanaryState canary) {
     public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, 0, CanaryState.NONE);
 
     /** The gauge that a voice server keeps for this. */
@@ -36,7 +37,8 @@ public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped,
         int ageMs = Math.clamp(env.counters().get(FRAME_AGE_GAUGE).value(), 0, Integer.MAX_VALUE);
         int onAir = (int) env.counters().get(ON_AIR_GAUGE).value();
         int strayPeers = (int) env.counters().get(STRAY_PEERS_GAUGE).value();
-        return new Vitals(fed, (int) (100 * env.load()), ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
+        return new Vitals(
+                fed, (int) (100 * env.load()), ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {
@@ -49,7 +51,8 @@ public record Vitals(boolean fed, int loadPercent, int frameAgeMs, long dropped,
                 .varint(loadPercent)
                 .varint(frameAgeMs)
                 .varint(dropped)
-                .varint(onAir).varint(strayPeers);
+                .varint(onAir)
+                .varint(strayPeers);
     }
 
     public static Vitals read(Reader in) {

@@ -1,23 +1,23 @@
 package com.stagecast.relay.core.mesh;
 
-import com.stagecast.relay.core.catalog.Node;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Tells the registry which nodes have the least memory for the catalog. Each role passes the least that it knows of to the
@@ -57,7 +57,8 @@ final class Capacities {
         this.catalog = catalog;
         this.links = links;
         counters = context.env().counters();
-        own = new Word(Topology.isInCell(role) ? context.self().cell() : "", Capacity.of(context.self(), context.heapBytes()));
+        own = new Word(
+                Topology.isInCell(role) ? context.self().cell() : "", Capacity.of(context.self(), context.heapBytes()));
     }
 
     /**
@@ -84,7 +85,8 @@ final class Capacities {
             return;
         }
         if (Topology.isInCell(from.role())
-                && !words.stream().allMatch(word -> word.isOfCell() && word.cell().equals(sender.cell()))) {
+                && !words.stream()
+                        .allMatch(word -> word.isOfCell() && word.cell().equals(sender.cell()))) {
             throw new MalformedException("a cell speaks only for itself");
         }
         told.put(from.toString(), new Told(from, words));
@@ -121,7 +123,8 @@ final class Capacities {
                 .sorted(Comparator.comparing(Word::capacity))
                 .forEachOrdered(word -> {
                     if (words.stream().noneMatch(less -> less.cell().equals(word.cell()))
-                            && (!word.isOfCell() || words.stream().filter(Word::isOfCell).count() < 2)) {
+                            && (!word.isOfCell()
+                                    || words.stream().filter(Word::isOfCell).count() < 2)) {
                         words.add(word);
                     }
                 });

@@ -1,10 +1,10 @@
 package com.stagecast.relay.media.roster;
 
-import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;

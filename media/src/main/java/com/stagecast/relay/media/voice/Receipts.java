@@ -1,8 +1,8 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Bearer;
+import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;

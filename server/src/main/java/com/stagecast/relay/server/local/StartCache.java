@@ -60,7 +60,11 @@ public record StartCache(Path folder) {
     /** Even a halt writes the cache, and a thread that goes on to link a lambda after that crashes the JVM. */
     private static void abandon() {
         try {
-            new ProcessBuilder("sh", "-c", "kill -KILL " + ProcessHandle.current().pid()).start().onExit().join();
+            new ProcessBuilder(
+                            "sh", "-c", "kill -KILL " + ProcessHandle.current().pid())
+                    .start()
+                    .onExit()
+                    .join();
         } catch (IOException e) {
             e.printStackTrace();
         }

@@ -1,17 +1,18 @@
 package com.stagecast.relay.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.stagecast.relay.server.keys.SafeFiles;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.core.token.TokenKeys;
+
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

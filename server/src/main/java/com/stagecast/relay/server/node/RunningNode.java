@@ -70,7 +70,8 @@ public final class RunningNode implements AutoCloseable {
         cluster = dir.read();
         config = cluster.node(name);
 
-        credentials = new Credentials(config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.counters("keys"));
+        credentials = new Credentials(
+                config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.counters("keys"));
         parts.push(credentials);
         tokens = new CanaryTokens(credentials, credentials.keyring()::cellKeys);
     }

@@ -1,9 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.protocol.env.Counters;
-import java.security.SecureRandom;
-import com.stagecast.relay.protocol.secure.SigningKey;
-import com.stagecast.relay.core.token.Minter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,8 +13,11 @@ import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -45,6 +44,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -218,7 +218,11 @@ class RunningNodeTest {
 
         for (int start = 0; start < 2; start++) {
             try (Credentials credentials = new Credentials(
-                    dir.read().node("one").node(), dir.jwksFile(), dir.tokenKeyHistory("one"), dir.keys("one"), new Counters())) {
+                    dir.read().node("one").node(),
+                    dir.jwksFile(),
+                    dir.tokenKeyHistory("one"),
+                    dir.keys("one"),
+                    new Counters())) {
                 assertThat(credentials.accepts(old, nowMs)).isFalse();
                 assertThat(credentials.wasSignedByRetiredKey(old, nowMs)).isTrue();
                 assertThat(credentials.wasSignedByRetiredKey(forged, nowMs)).isFalse();

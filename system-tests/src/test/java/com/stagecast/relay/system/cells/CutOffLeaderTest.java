@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.cells;
 
-import java.util.stream.Collectors;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -142,13 +142,17 @@ class CutOffLeaderTest {
     void aCellOwnsUpToAServerThatOnlyItsPeersReach() {
         start(10);
         List<Show.Fan> fans = show.seat(30, ONE);
-        Node server = show.cluster.node(Show.tally(fans, Seating::server).keySet().iterator().next()).node();
+        Node server = show.cluster
+                .node(Show.tally(fans, Seating::server).keySet().iterator().next())
+                .node();
         cut(server, show.nodes(Role.DIRECTORY, ONE).stream().map(Node::name).collect(Collectors.toSet()));
 
         for (int second = 0; second < 10; second++) {
             show.runFor(SECOND);
             Read.Counts counts = counts();
-            assertThat(counts.listeners() == fans.size() || counts.silentCells().contains(ONE)).as("%s", counts).isTrue();
+            assertThat(counts.listeners() == fans.size() || counts.silentCells().contains(ONE))
+                    .as("%s", counts)
+                    .isTrue();
         }
         assertThat(fans).allMatch(Show.Fan::hears);
 

@@ -1,14 +1,14 @@
 package com.stagecast.relay.system.listen;
 
-import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.door.Receipt;
-import com.stagecast.relay.protocol.secure.SigningKey;
-import com.stagecast.relay.core.token.Minter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;

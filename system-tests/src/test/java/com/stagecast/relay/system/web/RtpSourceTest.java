@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.web;
 
-import com.stagecast.relay.protocol.wire.Datagram;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
