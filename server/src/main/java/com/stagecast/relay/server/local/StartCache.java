@@ -66,7 +66,7 @@ public record StartCache(Path folder) {
                     .onExit()
                     .join();
         } catch (IOException e) {
-            e.printStackTrace();
+            System.err.println("The training run could not kill itself: " + e);
         }
         Runtime.getRuntime().halt(1);
     }
