@@ -4,6 +4,9 @@ import { ServerClock } from "./server-clock.js";
 /** The server speaks every second. */
 const SILENT_MS = 2500;
 
+/** A standby speaks every three. */
+const STANDBY_SILENT_MS = 7500;
+
 /** What the server says about a session. */
 export interface Status {
   server: string;
@@ -30,12 +33,20 @@ export interface Status {
 type Message =
   | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number })
   | { type: "receipt"; receipt: string }
+  | { type: "standby"; url: string; ticket: string }
+  | { type: "yield" | "beacon" }
   | { type: "end"; reason: string; retryMs: number; elsewhere: string | null };
 
 export interface LineEvents {
   onStatus(status: Status): void;
   onReceipt(receipt: string): void;
   onAudio?(message: ArrayBuffer): void;
+  /** Audio has come, or a beacon in its place. */
+  onHeard?(): void;
+  /** The server names its standby, or renews the ticket for that. */
+  onStandby?(url: string, ticket: string): void;
+  /** The server is too full, and asks the listener to move to its standby. */
+  onYield?(): void;
   onEnded(error: RelayError): void;
 }
 
@@ -44,10 +55,12 @@ export class Line {
   readonly clock = new ServerClock();
   readonly #socket: WebSocket;
   readonly #events: LineEvents;
+  #patienceMs: number;
   #watchdog: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(url: URL, credential: string, events: LineEvents) {
+  constructor(url: URL, credential: string, events: LineEvents, standsBy = false) {
     this.#events = events;
+    this.#patienceMs = standsBy ? STANDBY_SILENT_MS : SILENT_MS;
     this.#socket = new WebSocket(url.href.replace(/^http/, "ws"));
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
@@ -65,6 +78,18 @@ export class Line {
     if (this.#socket.readyState === WebSocket.OPEN && this.#socket.bufferedAmount < 4096) this.#socket.send(message);
   }
 
+  /** Has a standby play for a while, or prolongs its session with a newer ticket. */
+  order(what: "cover" | `show ${string}`): void {
+    this.#socket.send(`!${what}`);
+  }
+
+  /** Makes a standby the listener's server. */
+  takeSeat(): void {
+    this.#socket.send("!take");
+    this.#patienceMs = SILENT_MS;
+    this.#watch(SILENT_MS);
+  }
+
   close(): void {
     clearTimeout(this.#watchdog);
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
@@ -73,6 +98,7 @@ export class Line {
 
   #onMessage(data: string | ArrayBuffer): void {
     if (typeof data !== "string") {
+      this.#events.onHeard?.();
       this.#events.onAudio?.(data);
       return;
     }
@@ -81,11 +107,17 @@ export class Line {
       this.#end(new RelayError(message.reason, message.retryMs, message.elsewhere ?? undefined));
     } else if (message.type === "receipt") {
       this.#events.onReceipt(message.receipt);
+    } else if (message.type === "standby") {
+      this.#events.onStandby?.(message.url, message.ticket);
+    } else if (message.type === "beacon") {
+      this.#events.onHeard?.();
+    } else if (message.type === "yield") {
+      this.#events.onYield?.();
     } else if (message.type === "status") {
       this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
       // Asking in reply, rather than on a timer, goes on working in a background tab.
       this.#ask();
-      this.#watch(SILENT_MS);
+      this.#watch(this.#patienceMs);
       this.#events.onStatus(message);
     }
   }

@@ -40,13 +40,12 @@ export class Link {
   }
 
   /** Opens this link's WebSocket. `ready` resolves with the first status. */
-  openLine(url: URL, credential: string, onAudio?: (message: ArrayBuffer) => void) {
+  openLine(url: URL, credential: string) {
     let line!: Line;
     const ready = new Promise<void>((resolve) => {
       line = new Line(url, credential, {
-        onAudio,
         onStatus: (status) => {
-          this.#onStatus(status);
+          this.report(status);
           resolve();
         },
         onReceipt: (receipt) => {
@@ -77,7 +76,7 @@ export class Link {
     for (const cleanup of this.#cleanups.splice(0)) cleanup();
   }
 
-  #onStatus(status: Status): void {
+  report(status: Status): void {
     this.status = status;
     this.onStatus(this);
     if (status.move) {

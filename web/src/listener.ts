@@ -2,6 +2,7 @@ import { Gate } from "./gate.js";
 import { Keeper, type Options, type Transport } from "./keeper.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
+import { SocketPair } from "./socket-pair.js";
 import { SocketPlayer } from "./socket-player.js";
 import { delayMeter, negotiate, peerConnection } from "./webrtc.js";
 
@@ -42,11 +43,11 @@ export class Listener extends Keeper {
     link.onClose(() => player.close());
     link.stream = player.stream;
     link.latencyMs = async () => player.takeLatencyMs();
-    const { line, ready } = link.openLine(new URL("listen", base), token, (message) => {
-      const frame = this.#gate.admit(message, line.clock);
-      if (frame) player.play(frame, () => line.clock.ageMs(frame.captureMs));
+    const pair = new SocketPair(link, new URL("listen", base), token, (message, clock) => {
+      const frame = this.#gate.admit(message, clock);
+      if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
     });
-    return ready;
+    return pair.ready;
   }
 
   protected override onLink(link: Link | undefined): void {

@@ -159,7 +159,10 @@ for (const transport of ["webrtc", "websocket"] as const) {
       token: await cluster.tokenUntil(refusedAtMs, room, name, role),
       transport,
     });
-    const listening = await options(["cell-2-3", "cell-2-1"], "fan", "listener");
+    // On WebSocket any server of the cell could take over with no receipt.
+    const [lost, next] =
+      transport === "webrtc" ? [["cell-2-3"], "cell-2-1"] : [["cell-2-1", "cell-2-2", "cell-2-3"], "cell-1-1"];
+    const listening = await options(["cell-2-3", next], "fan", "listener");
     await page.evaluate((given) => probe.listen(given), listening);
     await page.evaluate((given) => probe.speak(given), await options(["cell-1-3", "cell-1-1"], "ben", "speaker"));
     await studio.hears(page, "ben");
@@ -168,10 +171,10 @@ for (const transport of ["webrtc", "websocket"] as const) {
     await latecomer.evaluate((given) => probe.listen(given), listening);
     await eventually("a refusal", () => latecomer.evaluate(() => probe.states.includes("ended: token_expired")));
 
-    await Promise.all(["cell-2-3", "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
+    await Promise.all([...lost, "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
     t.after(() => cluster.run("up"));
     const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
-    await eventually("other servers", async () => (await servers()) === "cell-2-1 cell-1-1");
+    await eventually("other servers", async () => (await servers()) === `${next} cell-1-1`);
     await studio.hears(page, "ben");
 
     await cluster.run("room", "end", room);

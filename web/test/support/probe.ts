@@ -30,6 +30,8 @@ export class Probe {
   frames: { sequence: number; captureMs: number }[] = [];
   /** Where each packet that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
+  decodedAtMs: number[] = [];
+  listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
   #stream: MediaStream | undefined;
 
@@ -85,6 +87,28 @@ export class Probe {
   async speak(options: Options): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
     this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
+  }
+
+  /** Notes when each frame is handed to a decoder, which is when a WebSocket listener has let it through. */
+  watchDecoders(): void {
+    const decode = AudioDecoder.prototype.decode;
+    const { decodedAtMs } = this;
+    AudioDecoder.prototype.decode = function (chunk) {
+      decodedAtMs.push(performance.now());
+      decode.call(this, chunk);
+    };
+  }
+
+  /** Keeps the socket to the listener's server in `listening`. */
+  trapSocket(): void {
+    const send = WebSocket.prototype.send;
+    const note = (socket: WebSocket) => {
+      if (socket.url.endsWith("/listen")) this.listening = socket;
+    };
+    WebSocket.prototype.send = function (data) {
+      note(this);
+      send.call(this, data);
+    };
   }
 
   /** Notes every frame that a bare WebSocket brings. */

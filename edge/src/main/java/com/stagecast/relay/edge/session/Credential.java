@@ -7,7 +7,7 @@ import java.util.Base64;
  * has the broker's pass after a second tilde, which the client need not know.
  */
 public record Credential(String token, byte[] receipt, byte[] pass) {
-    private static final String SEPARATOR = "~";
+    public static final String SEPARATOR = "~";
 
     /** A part that cannot be read is as good as none, which leaves it to the token. */
     public static Credential parse(String shown) {

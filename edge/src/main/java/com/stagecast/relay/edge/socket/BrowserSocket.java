@@ -27,13 +27,20 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
 final class BrowserSocket extends SocketHandler implements Client {
     private static final int MAX_QUESTION_CHARS = 32;
+    private static final String ORDER = "!";
+
+    /** A socket that only stands by has no news, and must just be seen to live. */
+    private static final int STANDBY_STATUS_EVERY_S = 3;
+
     private static final long RENEW_AGAIN_NS = 2 * Timing.SECOND;
 
     private final Sockets sockets;
     private final Opener opener;
     private volatile @Nullable Channel channel;
     private volatile @Nullable Question question;
+    private volatile boolean standsBy;
     private boolean introduced;
+    private int seconds;
 
     private String credential = "";
     private @Nullable Session session;
@@ -86,18 +93,26 @@ final class BrowserSocket extends SocketHandler implements Client {
                 credential = text;
                 opener.open(text, channel(), this);
             });
+        } else if (text.startsWith(ORDER)) {
+            sockets.env.post(() -> {
+                if (session instanceof SocketListener listener) {
+                    listener.onOrder(text.substring(ORDER.length()));
+                }
+            });
         } else if (text.length() <= MAX_QUESTION_CHARS) {
             boolean first = question == null;
             question = new Question(text, sockets.env.nowNs());
             if (first) {
-                onSecond();
+                sockets.env.post(this::onChanged);
             }
         }
     }
 
     @Override
     void onSecond() {
-        sockets.env.post(this::onChanged);
+        if (!standsBy || ++seconds % STANDBY_STATUS_EVERY_S == 0) {
+            sockets.env.post(() -> report(false));
+        }
     }
 
     @Override
@@ -123,6 +138,10 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     @Override
     public void onChanged() {
+        report(true);
+    }
+
+    private void report(boolean isUrgent) {
         Question last = question;
         if (session == null || last == null || gone) {
             return;
@@ -133,37 +152,41 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
         Session.Status status = session.status();
         Room room = sockets.voice.mesh().catalog().room(status.room());
-        Backlog.offer(
-                channel(),
-                text(message("status")
-                        .put("asked", last.asked())
-                        .put("heardMs", last.heardNs() / 1e6)
-                        .put("sentMs", sockets.env.nowNs() / 1e6)
-                        .put("server", sockets.self.name())
-                        .put("room", room == null ? "" : room.name())
-                        .put("participant", status.participant())
-                        .put(
-                                "speaker",
-                                room == null || room.floor().pending()
-                                        ? ""
-                                        : room.floor().speaker())
-                        .put(
-                                "speakerState",
-                                sockets.voice
-                                        .local()
-                                        .speaker(status.room())
-                                        .name()
-                                        .toLowerCase(Locale.ROOT))
-                        .put("ageMs", status.ageNs() / 1e6)
-                        .put("standby", status.hasStandby())
-                        .put("move", status.mustMove())
-                        .put(
-                                "grant",
-                                room == null || room.floor().pending()
-                                        ? 0
-                                        : room.floor().grant())
-                        .put("yielding", status.yielding())
-                        .put("onAir", status.onAir())));
+        TextWebSocketFrame report = text(message("status")
+                .put("asked", last.asked())
+                .put("heardMs", last.heardNs() / 1e6)
+                .put("sentMs", sockets.env.nowNs() / 1e6)
+                .put("server", sockets.self.name())
+                .put("room", room == null ? "" : room.name())
+                .put("participant", status.participant())
+                .put(
+                        "speaker",
+                        room == null || room.floor().pending()
+                                ? ""
+                                : room.floor().speaker())
+                .put(
+                        "speakerState",
+                        sockets.voice.local().speaker(status.room()).name().toLowerCase(Locale.ROOT))
+                .put("ageMs", status.ageNs() / 1e6)
+                .put("standby", status.hasStandby())
+                .put("move", status.mustMove())
+                .put(
+                        "grant",
+                        room == null || room.floor().pending()
+                                ? 0
+                                : room.floor().grant())
+                .put("yielding", status.yielding())
+                .put("onAir", status.onAir()));
+        SocketListener listener = session instanceof SocketListener each ? each : null;
+        standsBy = listener != null && listener.standsBy();
+        if (listener == null || standsBy || isUrgent) {
+            Backlog.offer(channel(), report);
+        } else {
+            Backlog.offerWithNext(channel(), report); // audio or a beacon follows soon
+        }
+        if (listener != null) {
+            listener.tend();
+        }
     }
 
     @Override
@@ -189,11 +212,11 @@ final class BrowserSocket extends SocketHandler implements Client {
         return Objects.requireNonNull(channel);
     }
 
-    private static ObjectNode message(String type) {
+    static ObjectNode message(String type) {
         return JsonNodeFactory.instance.objectNode().put("type", type);
     }
 
-    private static TextWebSocketFrame text(ObjectNode message) {
+    static TextWebSocketFrame text(ObjectNode message) {
         return new TextWebSocketFrame(message.toString());
     }
 }

@@ -15,7 +15,7 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     /** Room for a speaker's frames of 2.5 ms, and for a backlog of a few seconds. */
     private static final int MAX_MESSAGES_PER_SECOND = 1000;
 
-    /** Those of the HTTP server's thread. */
+    /** Those of the HTTP server's threads. */
     final Counters counters;
 
     private int messages;

@@ -31,8 +31,9 @@ public final class Sockets {
     }
 
     public void addTo(Routes routes, Ingest ingest, Resources resources, Address ownVoice) {
-        SocketListeners listeners = new SocketListeners(env, voice.local(), httpCounters);
+        SocketListeners listeners = new SocketListeners(this);
         routes.webSocket("/v1/listen", _ -> new BrowserSocket(this, listeners::seat));
+        routes.webSocket("/v1/standby", _ -> new BrowserSocket(this, listeners::standBy));
         routes.webSocket(
                 "/v1/speak",
                 _ -> new BrowserSocket(

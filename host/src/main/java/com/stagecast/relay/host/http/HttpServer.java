@@ -15,56 +15,77 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** HTTP/1.1 on one thread, with a limit on everything that a client controls. */
+/** HTTP/1.1, with a limit on everything that a client controls. */
 public final class HttpServer implements AutoCloseable {
     public static final int MAX_BODY_BYTES = 64 * 1024;
     public static final int MAX_HEADER_BYTES = 16 * 1024;
     public static final int MAX_LINE_BYTES = 8 * 1024;
     public static final int MAX_MESSAGE_BYTES = 8 * 1024;
+
+    /** For each thread. */
     public static final int MAX_CONNECTIONS = 10_000;
 
-    private final EventLoopGroup thread;
+    private final EventLoopGroup threads;
     private final Channel listener;
 
-    private HttpServer(EventLoopGroup thread, Channel listener) {
-        this.thread = thread;
+    static {
+        // It takes a stack trace for one buffer in 128, which is a twentieth of what a WebSocket's audio costs.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+
+    private HttpServer(EventLoopGroup threads, Channel listener) {
+        this.threads = threads;
         this.listener = listener;
     }
 
     /** Serves plain HTTP if {@code tls} is null. The counters that it writes all have "http" in their names. */
     public static HttpServer start(InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
-        return start(local, tls, routes, counters, MAX_CONNECTIONS);
+        return startOnThreads(1, local, tls, routes, counters);
+    }
+
+    /** Connections are dealt round the threads, so the routes' handlers may run at the same time. */
+    public static HttpServer startOnThreads(
+            int threads, InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
+            throws IOException {
+        return start(threads, local, tls, routes, counters, threads * MAX_CONNECTIONS);
     }
 
     static HttpServer start(
-            InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters, int maxConnections)
+            int threads,
+            InetSocketAddress local,
+            @Nullable TlsFiles tls,
+            Routes routes,
+            Counters counters,
+            int maxConnections)
             throws IOException {
-        EventLoopGroup thread =
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
-                .group(thread)
+                .group(group)
                 .channel(NioServerSocketChannel.class)
-                .childHandler(new Connections(tls, routes, counters, new Places(maxConnections, counters)))
+                .childHandler(new Connections(
+                        tls, routes, counters, new Places(maxConnections, counters), new Handshakes(threads)))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            stop(thread);
+            stop(group);
             throw new IOException(
                     "cannot bind TCP " + local + ": " + bound.cause().getMessage(), bound.cause());
         }
-        return new HttpServer(thread, bound.channel());
+        return new HttpServer(group, bound.channel());
     }
 
-    /** Runs a task on the server's thread. */
+    /** Runs a task on each of the server's threads. */
     public void execute(Runnable task) {
-        thread.execute(task);
+        threads.forEach(each -> each.execute(task));
     }
 
     public InetSocketAddress address() {
@@ -73,11 +94,11 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     public void close() {
-        stop(thread);
+        stop(threads);
     }
 
-    private static void stop(EventLoopGroup thread) {
-        thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    private static void stop(EventLoopGroup threads) {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private static final class Connections extends ChannelInitializer<SocketChannel> {
@@ -85,8 +106,10 @@ public final class HttpServer implements AutoCloseable {
         private final Routes routes;
         private final Counters counters;
         private final Places places;
+        private final Handshakes handshakes;
 
-        Connections(@Nullable TlsFiles tls, Routes routes, Counters counters, Places places) {
+        Connections(@Nullable TlsFiles tls, Routes routes, Counters counters, Places places, Handshakes handshakes) {
+            this.handshakes = handshakes;
             this.tls = tls;
             this.routes = routes;
             this.counters = counters;
@@ -95,11 +118,16 @@ public final class HttpServer implements AutoCloseable {
 
         @Override
         protected void initChannel(SocketChannel channel) {
+            if (handshakes.isFull()) {
+                counters.dropped("http_too_many_handshakes").increment();
+                var _ = channel.close();
+                return;
+            }
             if (!places.admit(channel)) {
                 return;
             }
             if (tls != null) {
-                channel.pipeline().addLast(new SslHandler(tls.newEngine()));
+                channel.pipeline().addLast(new SslHandler(tls.newEngine(), handshakes));
             }
             HttpDecoderConfig limits = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_LINE_BYTES)

@@ -7,7 +7,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.AttributeKey;
 import java.net.InetAddress;
 
-/** Decides which connections one port holds, on its server's thread. */
+/** Decides which connections one port holds, for all of its server's threads. */
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
 public final class Places {
     private static final AttributeKey<Places> OWNER = AttributeKey.valueOf(Places.class, "owner");
@@ -25,11 +25,11 @@ public final class Places {
 
     /** Notes that a connection carries a session, so that it never gives way to a newcomer. Any thread may call it. */
     public static void keep(Channel channel) {
-        channel.eventLoop().execute(() -> channel.attr(OWNER).get().strangers.remove(channel));
+        channel.attr(OWNER).get().spare(channel);
     }
 
     /** Returns false, having closed the connection, if there is no place for it. */
-    boolean admit(SocketChannel channel) {
+    synchronized boolean admit(SocketChannel channel) {
         InetAddress from = channel.remoteAddress().getAddress();
         long nowNs = System.nanoTime();
         if (open.value() >= capacity && !makeWayFor(from, nowNs)) {
@@ -42,9 +42,13 @@ public final class Places {
         channel.attr(OWNER).set(this);
         channel.closeFuture().addListener(_ -> {
             open.add(-1);
-            strangers.remove(channel);
+            spare(channel);
         });
         return true;
+    }
+
+    private synchronized void spare(Channel channel) {
+        strangers.remove(channel);
     }
 
     private boolean makeWayFor(InetAddress newcomer, long nowNs) {
@@ -53,8 +57,13 @@ public final class Places {
             return false;
         }
         counters.dropped("http_gave_way").increment();
+        strangers.remove(leaver);
         // From the socket's end of the pipeline, since TLS and WebSocket would each wait to say goodbye.
-        leaver.pipeline().firstContext().close();
+        leaver.eventLoop().execute(() -> {
+            if (leaver.isOpen()) {
+                leaver.pipeline().firstContext().close();
+            }
+        });
         return true;
     }
 }

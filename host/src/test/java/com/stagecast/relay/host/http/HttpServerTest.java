@@ -80,8 +80,8 @@ class HttpServerTest {
         Routes routes = new Routes()
                 .webSocket("/ws/{room}", _ -> new Keeper())
                 .add("GET", "/", _ -> Response.empty(204).now());
-        server =
-                HttpServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters, 3);
+        server = HttpServer.start(
+                1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters, 3);
         try (Socket seated = ask("127.0.0.1", UPGRADE, "kept");
                 Socket oldest = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
                 Socket _ = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");

@@ -1,12 +1,16 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,9 @@ public final class LocalListeners {
         /** The pass resumes this listener on another server of the cell. It is not sealed: keep it from clients. */
         void onSeated(long room, String participant, byte[] pass);
 
+        /** This server stands by for it. */
+        default void onStandingBy(long room, String participant) {}
+
         /** It was refused or has ended. The delay is 0 if trying again will not help. */
         void onEnded(Reason reason, int retryMs);
 
@@ -40,6 +47,25 @@ public final class LocalListeners {
         default void renew(Consumer<byte[]> done) {}
     }
 
+    /** A seat, or a standby for one, whose client keeps both sessions itself as a native listener does. */
+    public interface PairedHandle extends Handle {
+        /** The server that is to stand by for this seat, if that is not the one named. Ask about once a second. */
+        @Nullable
+        Node otherStandby(String named);
+
+        /** Whether the listener should move to its standby, to free this server's reserve. */
+        boolean shouldMove();
+
+        /** Opens a standby for this seat anywhere in the cell. Only its listener may see it. */
+        byte[] ticket();
+
+        /** Prolongs a standby, if this is a newer ticket of the same seat. */
+        void show(byte[] ticket);
+
+        /** Turns a standby into the seat, which is then announced. */
+        void takeOver();
+    }
+
     LocalListeners(Env env, Admission admission, Seats seats) {
         this.env = env;
         this.admission = admission;
@@ -48,7 +74,7 @@ public final class LocalListeners {
     }
 
     /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #watch} its room. */
-    public Handle seat(String token, byte[] receipt, Events events) {
+    public PairedHandle seat(String token, byte[] receipt, Events events) {
         Application application = new Application(events);
         if (admission.busyForNs(0) > 0) {
             env.post(() -> admission.refuse(application, Reason.OVERLOADED));
@@ -62,6 +88,13 @@ public final class LocalListeners {
     public Handle resume(byte[] pass, Events events) {
         Application application = new Application(events);
         env.post(() -> application.resume(pass));
+        return application;
+    }
+
+    /** Stands by for the bearer of a {@link PairedHandle#ticket}. */
+    public PairedHandle standBy(byte[] ticket, Events events) {
+        Application application = new Application(events);
+        env.post(() -> application.standBy(ticket));
         return application;
     }
 
@@ -96,7 +129,7 @@ public final class LocalListeners {
         return audience == null ? SpeakerState.UNKNOWN : audience.broadcast.speaker;
     }
 
-    private final class Application implements Admission.Applicant, Handle {
+    private final class Application implements Admission.Applicant, PairedHandle {
         private final Events events;
         private @Nullable LocalSeat seat;
         private boolean closed;
@@ -113,12 +146,58 @@ public final class LocalListeners {
                 admission.refuse(this, Reason.BAD_TOKEN);
                 return;
             }
-            if (admission.standBy(new Renewals.Shown(pass, env.nowNs()), this) instanceof LocalSeat standby) {
-                seats.takeOver(standby);
-                if (standby.state() == Seat.State.SEATED) {
-                    standby.announce();
+            if (admission.standBy(new Renewals.Shown(pass, env.nowNs()), this) != null) {
+                takeOver();
+            }
+        }
+
+        void standBy(byte[] ticket) {
+            Renewals.Shown shown = seats.renewals.open(ticket);
+            if (shown == null) {
+                admission.refuse(this, Reason.BAD_TOKEN);
+            } else if (admission.standBy(shown, this) != null) {
+                events.onStandingBy(shown.pass().room(), shown.pass().participant());
+            }
+        }
+
+        @Override
+        public void takeOver() {
+            if (seat != null && seat.state() == Seat.State.STANDING_BY) {
+                seats.takeOver(seat);
+                if (seat.state() == Seat.State.SEATED) {
+                    seat.announce();
                 }
             }
+        }
+
+        @Override
+        public @Nullable Node otherStandby(String named) {
+            Claim claim = claim();
+            return claim == null ? null : seats.standbys().onPing(claim, named, "", env.nowNs());
+        }
+
+        @Override
+        public boolean shouldMove() {
+            Claim claim = claim();
+            return claim != null && seats.standbys().shouldMove(claim);
+        }
+
+        @Override
+        public byte[] ticket() {
+            Writer out = new Writer();
+            seats.renewals.ticket(Objects.requireNonNull(seat).pass()).write(out);
+            return out.toBytes();
+        }
+
+        @Override
+        public void show(byte[] ticket) {
+            if (seat != null) {
+                seats.renewals.prolong(seat, seats.renewals.open(ticket));
+            }
+        }
+
+        private @Nullable Claim claim() {
+            return seat != null && seat.state() == Seat.State.SEATED ? seat.claim : null;
         }
 
         @Override

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.secure.Ticket;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -75,7 +76,22 @@ final class Renewals {
     /** Prolongs a standby's session, if the ticket is a newer one of the same assignment. */
     void onShown(Seat seat, byte[] sealedTicket) {
         byte[] contents = Ticket.contents(context.keys().cellKeys(), sealedTicket);
-        Shown shown = contents == null ? null : read(contents);
+        prolong(seat, contents == null ? null : read(contents));
+    }
+
+    /** Reads a whole ticket, which only its holder can show. Null if it is none of this cell's. */
+    @Nullable
+    Shown open(byte[] ticket) {
+        try {
+            byte[] contents =
+                    Ticket.read(new Reader(ticket)).openWith(context.keys().cellKeys());
+            return contents == null ? null : read(contents);
+        } catch (MalformedException e) {
+            return null;
+        }
+    }
+
+    void prolong(Seat seat, @Nullable Shown shown) {
         if (shown != null && shown.pass().equals(seat.pass())) {
             seat.renewedNs = Math.max(seat.renewedNs, shown.renewedNs());
         } else {
@@ -102,7 +118,7 @@ final class Renewals {
         return Renewal.hasLapsed(renewedNs / Timing.MS, nowNs / Timing.MS);
     }
 
-    private Ticket ticket(Pass pass) {
+    Ticket ticket(Pass pass) {
         byte[] contents = new Writer().u64(clock.nowMs()).raw(pass.toBytes()).toBytes();
         return Ticket.issue(context.cellKey(), env.random(), contents);
     }

@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.media.roster.Standbys;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
@@ -53,6 +54,10 @@ final class Seats {
 
     int count(Seat.State state) {
         return counts[state.ordinal()];
+    }
+
+    Standbys standbys() {
+        return roster.standbys();
     }
 
     boolean isEmpty() {

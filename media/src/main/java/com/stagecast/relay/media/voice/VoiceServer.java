@@ -24,6 +24,7 @@ public final class VoiceServer implements Machine {
     private final Absences absences;
     private final Pace pace;
     private final FanOut fanOut;
+    private final ThreadPace threadPace;
     private final Audiences audiences;
     private final Seats seats;
     private final Admission admission;
@@ -44,6 +45,7 @@ public final class VoiceServer implements Machine {
         roster.standbys().setSuspects(absences::isGone);
         pace = new Pace(env.counters(), options);
         fanOut = new FanOut(env, pace);
+        threadPace = new ThreadPace(pace);
         audiences = new Audiences(env, mesh, fanOut, new Wards(env, absences));
         Rules rules = new Rules(mesh.catalog(), context.self());
         seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences));
@@ -79,6 +81,10 @@ public final class VoiceServer implements Machine {
         return seats.renewals.receipts;
     }
 
+    public ThreadPace threadPace() {
+        return threadPace;
+    }
+
     public LocalListeners local() {
         return local;
     }
@@ -106,7 +112,7 @@ public final class VoiceServer implements Machine {
         int seated = seats.count(Seat.State.SEATED);
         double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
         pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
-        pace.adapt(env.load(), remote.panel.sharedNs(), growth, nowNs);
+        pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), remote.panel.sharedNs(), growth, nowNs);
         admission.step(nowNs);
         seats.step(nowNs);
         seats.renewals.step(nowNs);

@@ -2,7 +2,7 @@ package com.stagecast.relay.protocol.env;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A number that one thread writes and any thread reads. */
+/** A number that any thread may add to, and read. */
 public final class Counter {
     private final AtomicLong value = new AtomicLong();
 
@@ -11,7 +11,7 @@ public final class Counter {
     }
 
     public void add(long amount) {
-        set(value.get() + amount);
+        value.addAndGet(amount);
     }
 
     public void set(long newValue) {

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The named numbers of a role, each of which one thread writes. A name is snake case, ends in {@code _total} if it only rises (any other
+ * The named numbers of a role. A name is snake case, ends in {@code _total} if it only rises (any other
  * is a gauge), and may have one label, as in {@code dropped_total:too_old}.
  */
 public final class Counters {

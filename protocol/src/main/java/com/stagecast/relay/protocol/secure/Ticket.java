@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.secure;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ public record Ticket(byte[] sealed, byte[] secret) {
     public static byte @Nullable [] contents(List<byte[]> cellKeys, byte[] sealed) {
         Opened opened = open(cellKeys, sealed);
         return opened == null ? null : opened.contents();
+    }
+
+    /** The same, for a ticket that is shown with its secret over a private channel. Null if the secret is wrong. */
+    public byte @Nullable [] openWith(List<byte[]> cellKeys) {
+        Opened opened = open(cellKeys, sealed);
+        return opened != null && MessageDigest.isEqual(opened.secret(), secret) ? opened.contents() : null;
     }
 
     static @Nullable Opened open(List<byte[]> cellKeys, byte[] sealed) {

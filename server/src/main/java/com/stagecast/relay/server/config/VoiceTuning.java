@@ -26,7 +26,7 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
         return Sending.UDP.onThreads(threads());
     }
 
-    private int threads() {
+    public int threads() {
         int cores = Runtime.getRuntime().availableProcessors();
         return sendThreads == AUTO ? Math.min(cores, MAX_AUTO_THREADS) : sendThreads;
     }

@@ -190,7 +190,8 @@ public final class RunningNode implements AutoCloseable {
             keep(new DemoBackend(dir, credentials, routes));
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
-        HttpServer server = keep(HttpServer.start(config.bindOf(Service.EDGE), tls, routes, counters));
+        HttpServer server = keep(HttpServer.startOnThreads(
+                config.tuning().threads(), config.bindOf(Service.EDGE), tls, routes, counters));
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);
         }

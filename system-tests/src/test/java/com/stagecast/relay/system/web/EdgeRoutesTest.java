@@ -60,7 +60,7 @@ class EdgeRoutesTest {
     private static final List<String> FOR_LISTENERS = List.of("POST /v1/whep", "GET /v1/listen");
     private static final List<String> FOR_SPEAKERS = List.of("POST /v1/whip", "PUT /v1/rtp/{ssrc}", "GET /v1/speak");
     private static final List<String> BY_SECRET_NAME =
-            List.of("DELETE /v1/sessions/{name}", "PATCH /v1/sessions/{name}", "GET /v1/follow");
+            List.of("DELETE /v1/sessions/{name}", "PATCH /v1/sessions/{name}", "GET /v1/follow", "GET /v1/standby");
 
     /** Fixed answers, and the tunnel, whose far end makes the checks. */
     private static final String OPEN =

@@ -1,0 +1,172 @@
+package com.stagecast.relay.edge.socket;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import io.netty.channel.Channel;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One WebSocket's seat, or its standby for a seat on another server. It lives on the voice server's thread. */
+final class SocketListener implements LocalListeners.Events, Session {
+    private static final String SHOW = "show ";
+
+    /** Bounds what one client's orders can cost. */
+    private static final long AGAIN_AFTER_NS = Timing.SECOND;
+
+    private final SocketListeners listeners;
+    private final Sockets sockets;
+    private final Channel channel;
+    private final Client client;
+    private final String behind;
+    private LocalListeners.@Nullable PairedHandle handle;
+    private @Nullable Place place;
+    private @Nullable Node standby;
+    private String participant = "";
+    private boolean seated;
+    private boolean mustMove;
+    private long shownNs = Long.MIN_VALUE / 2;
+    private long coveredNs = Long.MIN_VALUE / 2;
+
+    private record Place(SocketListeners.Crowd crowd, Section section, Section.Member member) {}
+
+    /** {@code behind} names the server that this one stands by for, if any. */
+    SocketListener(SocketListeners listeners, Channel channel, Client client, String behind) {
+        this.listeners = listeners;
+        this.channel = channel;
+        this.client = client;
+        this.behind = behind;
+        sockets = listeners.sockets;
+    }
+
+    void apply(Function<LocalListeners.Events, LocalListeners.PairedHandle> application) {
+        handle = application.apply(this);
+    }
+
+    boolean standsBy() {
+        return !seated;
+    }
+
+    /** Names a standby if the listener needs another. Call it about once a second. */
+    void tend() {
+        if (place != null) {
+            place.section().setFed(sockets.voice.local().isFeedAlive(place.crowd().room));
+        }
+        Node other = handle().otherStandby(standby == null ? "" : standby.name());
+        if (other != null) {
+            standby = other;
+            nameStandby();
+        } else if (handle().shouldMove()) {
+            Backlog.offer(channel, BrowserSocket.text(BrowserSocket.message("yield")));
+        }
+    }
+
+    void onOrder(String order) {
+        long nowNs = sockets.env.nowNs();
+        if (seated || place == null) {
+            return;
+        } else if (order.equals("take")) {
+            handle().takeOver();
+        } else if (order.equals("cover") && sockets.voice.threadPace().isBusy()) {
+            // The cell would have noticed a death, and a second stream would make overload worse.
+            sockets.env.counters().dropped("cover_while_busy").increment();
+        } else if (order.equals("cover") && nowNs - coveredNs >= AGAIN_AFTER_NS) {
+            coveredNs = nowNs;
+            sockets.env.counters().get("covers_total").increment();
+            place.section().cover(place.member());
+        } else if (order.startsWith(SHOW) && nowNs - shownNs >= AGAIN_AFTER_NS) {
+            shownNs = nowNs;
+            handle().show(StandbyTicket.parse(order.substring(SHOW.length())).bytes());
+        }
+    }
+
+    @Override
+    public void onStandingBy(long room, String name) {
+        participant = name;
+        Place entered = enter(room);
+        client.onOpened(this, "");
+        if (place != null && sockets.voice.absences().isAbsent(behind)) {
+            entered.section().onAbsent(behind, Long.MIN_VALUE);
+        }
+    }
+
+    @Override
+    public void onSeated(long room, String name, byte[] pass) {
+        participant = name;
+        seated = true;
+        sockets.env.counters().get("socket_listeners").add(1);
+        if (place == null) {
+            Place entered = enter(room);
+            entered.section().seat(entered.member(), false);
+            client.onOpened(this, "");
+        } else {
+            place.section().seat(place.member(), true);
+            client.onChanged();
+        }
+    }
+
+    @Override
+    public void onMove(boolean leaveCell) {
+        mustMove = true;
+    }
+
+    @Override
+    public void onEnded(Reason reason, int retryMs) {
+        close();
+        client.onEnded(reason, retryMs);
+    }
+
+    @Override
+    public Status status() {
+        SocketListeners.Crowd crowd = place == null ? null : place.crowd();
+        return Status.ofListener(
+                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs, false, mustMove);
+    }
+
+    @Override
+    public void renew(Renewed done) {
+        handle().renew(receipt -> {
+            done.accept(receipt, new byte[0]);
+            nameStandby();
+        });
+    }
+
+    @Override
+    public void close() {
+        handle().close();
+        if (place != null) {
+            sockets.env.counters().get("socket_listeners").add(seated ? -1 : 0);
+            place.section().remove(place.member());
+            place.crowd().leave();
+            place = null;
+        }
+    }
+
+    private Place enter(long room) {
+        SocketListeners.Crowd crowd = listeners.enter(room);
+        Section section = crowd.sectionOf(channel);
+        place = new Place(crowd, section, section.add(channel, behind));
+        return place;
+    }
+
+    /** With a fresh ticket. It is never dropped for a slow client, since it is not said again for a minute or two. */
+    @SuppressWarnings("FutureReturnValueIgnored") // a failure reaches the pipeline, which closes the channel
+    private void nameStandby() {
+        String url = standby == null ? null : sockets.signposts.urlOf(standby);
+        if (url != null) {
+            String ticket = new StandbyTicket(sockets.self.name(), handle().ticket()).encode();
+            channel.writeAndFlush(
+                    BrowserSocket.text(
+                            BrowserSocket.message("standby").put("url", url).put("ticket", ticket)),
+                    channel.voidPromise());
+        }
+    }
+
+    private LocalListeners.PairedHandle handle() {
+        return Objects.requireNonNull(handle);
+    }
+}

@@ -1,0 +1,163 @@
+import { Line, type Status } from "./line.js";
+import type { Link } from "./link.js";
+import type { RelayError } from "./relay-error.js";
+import type { ServerClock } from "./server-clock.js";
+
+/** A server that plays sends audio or a beacon at least every 200 ms. */
+const COVER_AFTER_MS = 300;
+
+/** A server that has still said nothing this much later, while its standby has, is given up. */
+const LEAVE_AFTER_MS = 700;
+
+/** A lost server's listeners all need new standbys, and each costs a TLS handshake. */
+const SPREAD_MS = 2000;
+const LONGEST_RETRY_MS = 30_000;
+
+/** The ends of a seat that its standby can make good. */
+const SURVIVED = ["connection_lost", "draining"];
+
+/**
+ * A listener's two WebSockets: one to its server, and a warm one to the standby that the server names. The standby plays
+ * unasked when its cell misses the server, and on request when only this listener does.
+ */
+export class SocketPair {
+  /** Resolves with the first status. */
+  readonly ready: Promise<void>;
+  #onReady = () => {};
+  #server: Line;
+  #standby: Line | undefined;
+  /** It replaces the standby once it has answered. */
+  #dialled: Line | undefined;
+  #named: { url: string; ticket: string } | undefined;
+  #failures = 0;
+  #serverHeardMs = 0;
+  #standbyHeardMs = 0;
+  #watchTimer: ReturnType<typeof setTimeout> | undefined;
+  #dialTimer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly link: Link,
+    url: URL,
+    credential: string,
+    private readonly onAudio: (message: ArrayBuffer, clock: ServerClock) => void,
+  ) {
+    this.ready = new Promise((resolve) => {
+      this.#onReady = resolve;
+    });
+    this.#server = this.#open(url, credential, false);
+    link.onClose(() => this.#close());
+  }
+
+  #open(url: URL, credential: string, standsBy: boolean): Line {
+    const line: Line = new Line(
+      url,
+      credential,
+      {
+        onHeard: () => {
+          if (line === this.#server) this.#serverHeardMs = performance.now();
+          else if (line === this.#standby) this.#standbyHeardMs = performance.now();
+        },
+        onAudio: (message) => this.onAudio(message, line.clock),
+        onStatus: (status) => this.#onStatus(line, status),
+        onReceipt: (receipt) => {
+          this.link.receipt = receipt;
+        },
+        onStandby: (named, ticket) => this.#onNamed(named, ticket),
+        onYield: () => this.#takeOver(),
+        onEnded: (error) => this.#onEnded(line, error),
+      },
+      standsBy,
+    );
+    return line;
+  }
+
+  #onStatus(line: Line, status: Status): void {
+    if (line === this.#server) {
+      this.link.report({ ...status, standby: this.#standby !== undefined });
+      this.#onReady();
+    } else if (line === this.#dialled) {
+      this.#standby?.close();
+      this.#standby = line;
+      this.#dialled = undefined;
+      this.#failures = 0;
+      this.#watch();
+    }
+  }
+
+  #onNamed(url: string, ticket: string): void {
+    const isKnown = url === this.#named?.url;
+    this.#named = { url, ticket };
+    if (isKnown && this.#standby && this.#dialTimer === undefined) {
+      this.#standby.order(`show ${ticket}`);
+    } else if (!isKnown || this.#failures > 1) {
+      const isFirst = this.#watchTimer === undefined;
+      this.#dialWithin(isFirst ? 0 : SPREAD_MS);
+    }
+  }
+
+  #dialWithin(withinMs: number): void {
+    this.#stopDialling();
+    this.#dialTimer = setTimeout(() => {
+      this.#dialTimer = undefined;
+      if (this.#named) this.#dialled = this.#open(new URL(`${this.#named.url}/v1/standby`), this.#named.ticket, true);
+    }, Math.random() * withinMs);
+  }
+
+  #stopDialling(): void {
+    clearTimeout(this.#dialTimer);
+    this.#dialled?.close();
+    this.#dialTimer = this.#dialled = undefined;
+  }
+
+  #onEnded(line: Line, error: RelayError): void {
+    if (line !== this.#server) {
+      if (line === this.#standby) this.#standby = undefined;
+      if (line === this.#dialled) this.#dialled = undefined;
+      if (!this.#dialled) this.#dialWithin(Math.min(SPREAD_MS * 2 ** this.#failures++, LONGEST_RETRY_MS));
+    } else if (!(SURVIVED.includes(error.reason) && this.#takeOver())) {
+      this.#close();
+      this.link.lose(error);
+    }
+  }
+
+  #watch(): void {
+    const quietMs = performance.now() - this.#serverHeardMs;
+    if (quietMs < COVER_AFTER_MS) {
+      this.#after(COVER_AFTER_MS - quietMs, () => this.#watch());
+    } else if (this.#standby) {
+      const askedMs = performance.now();
+      this.#standby.order("cover");
+      this.#after(LEAVE_AFTER_MS, () => {
+        // If both are silent, the trouble is the listener's own.
+        if (this.#serverHeardMs < askedMs && this.#standbyHeardMs > askedMs) this.#takeOver();
+        else this.#watch();
+      });
+    }
+  }
+
+  #after(delayMs: number, task: () => void): void {
+    clearTimeout(this.#watchTimer);
+    this.#watchTimer = setTimeout(task, delayMs);
+  }
+
+  /** Returns false if there is no standby to take over. */
+  #takeOver(): boolean {
+    if (!this.#standby) return false;
+    clearTimeout(this.#watchTimer);
+    this.#stopDialling();
+    this.#server.close();
+    this.#serverHeardMs = performance.now();
+    this.#server = this.#standby;
+    this.#standby = this.#named = undefined;
+    this.#server.takeSeat();
+    return true;
+  }
+
+  #close(): void {
+    clearTimeout(this.#watchTimer);
+    this.#stopDialling();
+    this.#server.close();
+    this.#standby?.close();
+    this.#standby = undefined;
+  }
+}
