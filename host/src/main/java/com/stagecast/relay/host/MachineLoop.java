@@ -58,7 +58,7 @@ public final class MachineLoop extends Loop implements Env {
         super(name, socket.fd(), extraSockets.fd());
         this.extraSockets = extraSockets;
         defaultSource = socket.localAddress().isWildcard() ? DefaultSource.find() : null;
-        main = new Port(this, socket, sending);
+        main = new Port(this, socket, sending.open(socket, counters()), true);
         socket.requestBuffers(bufferBytes);
         int granted = socket.receiveBufferBytes();
         counters().get("udp_receive_buffer_bytes").set(granted);
@@ -122,14 +122,22 @@ public final class MachineLoop extends Loop implements Env {
 
     /** Opens another socket, for another machine that shares this thread. Call it on the loop's thread. */
     public Port open(Address local) throws IOException {
-        return open(local, Sending.UDP);
+        Socket socket = Socket.udp(local);
+        return add(new Port(this, socket, Sending.UDP.open(socket, counters()), true));
     }
 
-    public Port open(Address local, Sending sending) throws IOException {
-        Socket socket = Socket.udp(local);
+    /**
+     * Opens another port of the loop's own address, which shares its sender threads and AF_XDP queues. They may hold its
+     * datagrams at any time, so leave it to the loop to close.
+     */
+    public Port openForFanOut(int number) throws IOException {
+        return add(new Port(this, Socket.udp(address().withPort(number)), main.outlet(), false));
+    }
+
+    private Port add(Port port) throws IOException {
+        Socket socket = port.socket();
         socket.requestBuffers(BUFFER_BYTES);
         extraSockets.add(socket);
-        Port port = new Port(this, socket, sending);
         extrasByFd.put(socket.fd(), port);
         extras = extrasByFd.values().toArray(Port[]::new);
         return port;
@@ -242,10 +250,10 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     protected void release() {
+        main.close(); // first, since its outlet may still send for others
         for (Port port : extras) {
             port.close();
         }
-        main.close();
         extraSockets.close();
     }
 }

@@ -21,16 +21,20 @@ public final class Port implements Env, AutoCloseable {
     private final Socket socket;
     private final Address address;
     private final Outlet outlet;
+    private final boolean ownsOutlet;
+    private final Counter sentBytes;
     private final Counter kernelDrops;
     private @Nullable Machine machine;
     private long kernelDropsCounted;
     private boolean open = true;
 
-    Port(MachineLoop loop, Socket socket, Sending sending) throws IOException {
+    Port(MachineLoop loop, Socket socket, Outlet outlet, boolean ownsOutlet) {
         this.loop = loop;
         this.socket = socket;
         address = socket.localAddress();
-        outlet = sending.open(socket, loop.counters());
+        this.outlet = outlet;
+        this.ownsOutlet = ownsOutlet;
+        sentBytes = loop.counters().get("udp_sent_bytes_total");
         kernelDrops = loop.counters().dropped("kernel_receive_buffer");
     }
 
@@ -50,7 +54,9 @@ public final class Port implements Env, AutoCloseable {
             open = false;
             machine = null;
             loop.forget(this);
-            outlet.close();
+            if (ownsOutlet) {
+                outlet.close();
+            }
             socket.close();
         }
     }
@@ -76,7 +82,8 @@ public final class Port implements Env, AutoCloseable {
             counters().dropped("oversize_datagram").increment();
         } else if (open) {
             loop.advance();
-            outlet.send(to, datagram, 0, length);
+            sentBytes.add(length);
+            outlet.send(socket, to, datagram, 0, length);
         }
     }
 

@@ -26,6 +26,8 @@ public final class Socket implements AutoCloseable {
     private final int fd;
     private final int family;
 
+    private int port;
+
     private Socket(int fd, int family) {
         this.fd = fd;
         this.family = family;
@@ -51,6 +53,7 @@ public final class Socket implements AutoCloseable {
             Memory scratch = SCRATCH.get();
             int length = SockAddr.write(scratch.bytes(), 0, local, local.isIpv4());
             Syscall.check(Syscall.BIND.call(socket.fd, scratch.address(), length), "bind UDP " + local);
+            socket.port = socket.localAddress().port();
             return socket;
         } catch (IOException e) {
             socket.close();
@@ -64,6 +67,11 @@ public final class Socket implements AutoCloseable {
 
     public boolean isIpv4() {
         return family == SockAddr.INET;
+    }
+
+    /** Of a UDP socket, with no system call. */
+    public int port() {
+        return port;
     }
 
     public Address localAddress() {

@@ -18,10 +18,8 @@ final class EthernetFrame {
 
     private final byte[] bytes = new byte[IP + IPV6_BYTES + UDP_BYTES + Datagram.MAX_BYTES + Long.BYTES];
     private final ByteBuffer out = ByteBuffer.wrap(bytes);
-    private final int sourcePort;
 
-    EthernetFrame(byte[] ownEthernetAddress, int sourcePort) {
-        this.sourcePort = sourcePort;
+    EthernetFrame(byte[] ownEthernetAddress) {
         out.put(6, ownEthernetAddress);
     }
 
@@ -30,7 +28,7 @@ final class EthernetFrame {
     }
 
     /** Returns the frame's length. */
-    int wrap(long nextHop, Address from, Address to, byte[] datagram, int offset, int length) {
+    int wrap(long nextHop, Address from, int sourcePort, Address to, byte[] datagram, int offset, int length) {
         out.putShort(0, (short) (nextHop >>> 32)).putInt(2, (int) nextHop);
         int udpLength = UDP_BYTES + length;
         int udp = to.isIpv4() ? writeIpv4(from, to, udpLength) : writeIpv6(from, to, udpLength);

@@ -1,11 +1,12 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 
 /** Where one thread's datagrams leave. Those for one address keep their order; those that cannot go are counted. */
 public interface Outlet extends AutoCloseable {
-    /** Copies the datagram, and may hold it until {@link #flush}. */
-    void send(Address to, byte[] datagram, int offset, int length);
+    /** Copies the datagram, and may hold it until {@link #flush}. All sockets of an outlet are on one IP address. */
+    void send(Socket from, Address to, byte[] datagram, int offset, int length);
 
     void flush();
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.linux.Precedence;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -31,6 +32,7 @@ final class SenderThread {
 
     private static final long IDLE_WAIT_NS = 2 * Timing.SECOND;
 
+    private final Socket[] sources = new Socket[SLOTS];
     private final Address[] destinations = new Address[SLOTS];
     private final long[] starts = new long[SLOTS];
     private final int[] lengths = new int[SLOTS];
@@ -61,7 +63,7 @@ final class SenderThread {
         thread.start();
     }
 
-    void add(Address to, byte[] datagram, int offset, int length) {
+    void add(Socket from, Address to, byte[] datagram, int offset, int length) {
         while (isFull(length)) {
             if (!thread.isAlive()) {
                 throw new AssertionError(thread.getName() + " has died");
@@ -71,6 +73,7 @@ final class SenderThread {
             LockSupport.parkNanos(FULL_WAIT_NS);
         }
         int slot = (int) (added++ % SLOTS);
+        sources[slot] = from;
         destinations[slot] = to;
         starts[slot] = bytesAdded;
         lengths[slot] = length;
@@ -157,7 +160,7 @@ final class SenderThread {
     private void sendRange(long first, long end, Outlet way) {
         for (long number = first; number < end; number++) {
             int slot = (int) (number % SLOTS);
-            way.send(destinations[slot], ring, (int) (starts[slot] % RING_BYTES), lengths[slot]);
+            way.send(sources[slot], destinations[slot], ring, (int) (starts[slot] % RING_BYTES), lengths[slot]);
         }
     }
 }

@@ -29,9 +29,9 @@ final class SenderThreads implements Outlet {
     }
 
     @Override
-    public void send(Address to, byte[] datagram, int offset, int length) {
+    public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
         long mixed = ((to.high() ^ to.low()) * 65_537 + to.port()) * 0x9E3779B97F4A7C15L;
-        threads.get((int) Math.unsignedMultiplyHigh(mixed, threads.size())).add(to, datagram, offset, length);
+        threads.get((int) Math.unsignedMultiplyHigh(mixed, threads.size())).add(from, to, datagram, offset, length);
     }
 
     @Override

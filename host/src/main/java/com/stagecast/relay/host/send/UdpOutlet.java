@@ -6,13 +6,13 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 
-/** Sends through an ordinary socket, a batch to each system call. */
+/** Sends through ordinary sockets, a batch to each system call. */
 final class UdpOutlet implements Outlet {
     private final Messages batch = new Messages();
-    private final Socket socket;
     private final Counter sent;
     private final Counter refused;
     private final Counter wrongFamily;
+    private Socket socket;
 
     UdpOutlet(Socket socket, Counters counters) {
         this.socket = socket;
@@ -22,7 +22,11 @@ final class UdpOutlet implements Outlet {
     }
 
     @Override
-    public void send(Address to, byte[] datagram, int offset, int length) {
+    public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
+        if (from.fd() != socket.fd()) {
+            flush();
+            socket = from;
+        }
         if (socket.isIpv4() && !to.isIpv4()) {
             wrongFamily.increment();
             return;

@@ -30,7 +30,7 @@ final class XdpOutlet implements Outlet {
     private XdpOutlet(NetworkInterface device, Socket socket, Counters counters) throws IOException {
         Address local = socket.localAddress();
         ordinary = new UdpOutlet(socket, counters);
-        frame = new EthernetFrame(device.getHardwareAddress(), local.port());
+        frame = new EthernetFrame(device.getHardwareAddress());
         xdp = new XdpSocket(device.getIndex());
         hops = new NextHops(device.getIndex(), local);
         sent = counters.get("xdp_sent_total");
@@ -55,7 +55,7 @@ final class XdpOutlet implements Outlet {
 
     /** At most one of the two ways holds datagrams at any time, which keeps their order. */
     @Override
-    public void send(Address to, byte[] datagram, int offset, int length) {
+    public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
         if (queued == 0) {
             nowNs = System.nanoTime();
         }
@@ -64,10 +64,10 @@ final class XdpOutlet implements Outlet {
             flush();
         }
         if (hop == null) {
-            ordinary.send(to, datagram, offset, length);
+            ordinary.send(from, to, datagram, offset, length);
             ordinaryHasSome = true;
         } else if (!xdp.add(
-                frame.bytes(), frame.wrap(hop.ethernetAddress(), hop.source(), to, datagram, offset, length))) {
+                frame.bytes(), frame.wrap(hop.ethernetAddress(), hop.source(), from.port(), to, datagram, offset, length))) {
             full.increment();
             flush();
         } else if (++queued == BATCH) {

@@ -40,7 +40,7 @@ class SenderThreadsTest {
             for (int burst = round % 1000 == 0 ? 6000 : random.nextInt(4); burst > 0; burst--) {
                 int port = random.nextInt(ADDRESSES);
                 byte[] datagram = datagram(numbers[port]++, random.nextInt(4, Datagram.MAX_BYTES + 1));
-                thread.add(Probe.LOOPBACK.withPort(port), datagram, 0, datagram.length);
+                thread.add(null, Probe.LOOPBACK.withPort(port), datagram, 0, datagram.length);
             }
             thread.flush(new Checker());
         }
@@ -56,14 +56,14 @@ class SenderThreadsTest {
         Counters counters = new Counters();
         Sending counting = (_, own) -> new Checker() {
             @Override
-            public void send(Address to, byte[] datagram, int offset, int length) {
+            public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
                 own.get(Thread.currentThread().getName()).increment();
             }
         };
         try (Socket socket = Socket.udp(Probe.LOOPBACK)) {
             Outlet outlet = counting.onThreads(4).open(socket, counters);
             for (int i = 0; i < 4 * 960; i++) {
-                outlet.send(Address.ipv4(0x7f010000 + i, socket.localAddress().port()), new byte[1], 0, 1);
+                outlet.send(socket, Address.ipv4(0x7f010000 + i, socket.localAddress().port()), new byte[1], 0, 1);
             }
             outlet.close();
             outlet.measure();
@@ -83,7 +83,7 @@ class SenderThreadsTest {
 
     private class Checker implements Outlet {
         @Override
-        public void send(Address to, byte[] datagram, int offset, int length) {
+        public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
             try {
                 kernelAccepts.await();
             } catch (InterruptedException e) {

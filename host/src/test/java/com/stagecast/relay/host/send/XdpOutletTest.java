@@ -1,5 +1,8 @@
 package com.stagecast.relay.host.send;
 
+import java.io.UncheckedIOException;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.host.Port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,6 +91,8 @@ class XdpOutletTest {
                 new Address(0, 0, 0),
                 (Socket socket, Counters _) -> Sending.xdp("near").open(socket, counters))) {
             Probe replies = loop.start(_ -> Probe.silent());
+            Probe sharedReplies = Probe.silent();
+            Port shared = loop.ask(() -> openSecondPort(loop, sharedReplies)).join();
             for (String ip : new String[] {"192.0.2.2", "198.51.100.9", "2001:db8::2", "2001:db8:1::9"}) {
                 Address to = Address.of(new InetSocketAddress(InetAddress.ofLiteral(ip), ECHO_PORT));
                 long before = counters.get("xdp_sent_total").value();
@@ -98,12 +103,25 @@ class XdpOutletTest {
                 before = counters.get("xdp_sent_total").value();
                 checkEveryLength(loop, replies, new Address(to.high(), to.low(), to.port(), second));
                 assertThat(counters.get("xdp_sent_total").value() - before).isGreaterThan(Datagram.MAX_BYTES / 2);
+                before = counters.get("xdp_sent_total").value();
+                checkEveryLength(shared, sharedReplies, to);
+                assertThat(counters.get("xdp_sent_total").value() - before).isGreaterThan(Datagram.MAX_BYTES / 2);
                 System.out.println("checked " + ip);
             }
         }
     }
 
-    private static void checkEveryLength(MachineLoop loop, Probe replies, Address to) throws InterruptedException {
+    private static Port openSecondPort(MachineLoop loop, Probe replies) {
+        try {
+            Port port = loop.openForFanOut(0);
+            port.start(replies);
+            return port;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void checkEveryLength(Env loop, Probe replies, Address to) throws InterruptedException {
         Probe.await(() -> {
             loop.post(() -> loop.send(to, new byte[0], 0));
             return replies.waiting() > 0;

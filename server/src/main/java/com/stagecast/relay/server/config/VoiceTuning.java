@@ -21,11 +21,6 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
         return (xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface)).onThreads(threads());
     }
 
-    /** A queue of an interface takes only one AF_XDP socket, and the native protocol has that. */
-    public Sending webRtcSending() {
-        return Sending.UDP.onThreads(threads());
-    }
-
     public int threads() {
         int cores = Runtime.getRuntime().availableProcessors();
         return sendThreads == AUTO ? Math.min(cores, MAX_AUTO_THREADS) : sendThreads;

@@ -28,7 +28,7 @@ final class Edges {
         Ports ports = number -> {
             Address local = bound.withPort(number);
             boolean fansOut = local.equals(WebRtcPort.of(bound));
-            Port port = fansOut ? loop.open(local, config.tuning().webRtcSending()) : loop.open(local);
+            Port port = fansOut ? loop.openForFanOut(number) : loop.open(local);
             return new Ports.Opened(port, port::start, port::close);
         };
         // Made here, since the voice thread is already dialling its cell.
