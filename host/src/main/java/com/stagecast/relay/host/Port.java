@@ -2,14 +2,12 @@ package com.stagecast.relay.host;
 
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.send.Outlet;
-import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
-import java.io.IOException;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

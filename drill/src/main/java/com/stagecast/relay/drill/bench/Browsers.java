@@ -119,13 +119,14 @@ final class Browsers implements AutoCloseable {
     private void play(SwarmClient client, long id, String answer, Ear ear) {
         int[] newest = {-1};
         try {
-            client.start(new WhepPlayer(client, identity, id, answer, (_, _, header, payload, accepted) -> {
-                // A jitter buffer drops the copy of a frame that both servers sent.
-                if (accepted && header.timestamp() > newest[0]) {
-                    newest[0] = header.timestamp();
-                    ear.onPayload(payload);
-                }
-            }));
+            client.start(new WhepPlayer(
+                    client, identity, id, answer, WhepPlayer.inFrames((_, _, header, payload, accepted) -> {
+                        // A jitter buffer drops the copy of a frame that both servers sent.
+                        if (accepted && header.timestamp() > newest[0]) {
+                            newest[0] = header.timestamp();
+                            ear.onPayload(payload);
+                        }
+                    })));
         } catch (SdpException e) {
             throw new IllegalStateException("the server's answer is unreadable", e);
         }

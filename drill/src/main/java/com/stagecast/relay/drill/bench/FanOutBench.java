@@ -153,6 +153,9 @@ final class FanOutBench {
 
     /** Played frames leave out repeats, but also a wave's listeners, so then the server's own count must do. */
     private double framesPerDatagram(long played, Scrape before, Scrape after) {
+        if (trial.client() == Trial.Client.WHEP) {
+            return perSecond("whep_deliveries_total", before, after) / perSecond("whep_packets_total", before, after);
+        }
         if (trial.client() != Trial.Client.SDK) {
             return 1;
         }

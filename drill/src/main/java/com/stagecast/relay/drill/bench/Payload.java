@@ -2,17 +2,23 @@ package com.stagecast.relay.drill.bench;
 
 import java.nio.ByteBuffer;
 
-/** A frame's 80 bytes: its room and number, the time at which it was due, and filler that depends on all three. */
+/**
+ * A frame's 80 bytes: its room and number, the time at which it was due, and filler that depends on all three. It starts
+ * as one 20 ms frame of Opus does, so that WHEP packs it.
+ */
 final class Payload {
     static final int BYTES = 80;
 
     private static final int FILLER = 16;
+    private static final int OPUS_TOC = 0x78 << 24;
 
     private Payload() {}
 
     static byte[] of(int room, int number, long dueNs) {
-        ByteBuffer bytes =
-                ByteBuffer.allocate(BYTES).putInt(room).putInt(number).putLong(dueNs);
+        ByteBuffer bytes = ByteBuffer.allocate(BYTES)
+                .putInt(OPUS_TOC | room)
+                .putInt(number)
+                .putLong(dueNs);
         for (int at = FILLER; at < BYTES; at += Long.BYTES) {
             bytes.putLong(filler(bytes, at));
         }
@@ -20,7 +26,7 @@ final class Payload {
     }
 
     static boolean isIntact(ByteBuffer bytes, int room) {
-        boolean intact = bytes.capacity() == BYTES && bytes.getInt(0) == room;
+        boolean intact = bytes.capacity() == BYTES && bytes.getInt(0) == (OPUS_TOC | room);
         for (int at = FILLER; intact && at < BYTES; at += Long.BYTES) {
             intact = bytes.getLong(at) == filler(bytes, at);
         }

@@ -5,6 +5,11 @@ import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.ice.Stun;
+import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.edge.rtp.OpusFrames;
+import com.stagecast.relay.edge.rtp.Reception;
+import com.stagecast.relay.edge.rtp.Reports;
+import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.sdp.Description;
@@ -17,6 +22,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -24,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A WebRTC player that behaves on the wire as Chromium does, at a small part of the cost. It checks every candidate
- * until one answers, then only that one, and it opens and authenticates every packet from any of them.
+ * until one answers, then only that one, and it opens and authenticates every packet from any of them. It
+ * reports what it receives.
  */
 public final class WhepPlayer implements Machine, DtlsSession.Events {
     private static final Pattern CANDIDATE = Pattern.compile("a=candidate:\\S+ 1 udp \\d+ (\\S+) (\\d+)");
@@ -40,8 +47,11 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     private final IceCredentials ice;
     private final List<Address> candidates;
     private final DtlsSession dtls;
+    private final BitSet taken = new BitSet();
+    private final Reception reception = new Reception();
     private @Nullable Address selected;
     private @Nullable Srtp srtp;
+    private @Nullable Reports reports;
     private long checkAtNs;
     private long highest = -1;
     private boolean answered;
@@ -65,6 +75,20 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
                         new InetSocketAddress(InetAddress.ofLiteral(found.group(1)), Integer.parseInt(found.group(2)))))
                 .toList();
         dtls = new DtlsSession(env::post, this);
+    }
+
+    /** Passes on each Opus frame of a packet as if it had come alone, with its own timestamp. */
+    public static Packets inFrames(Packets frames) {
+        return (from, index, header, payload, accepted) -> {
+            int timestamp = header.timestamp();
+            for (byte[] frame : OpusFrames.read(payload).toPackets()) {
+                boolean marked = header.marker() && timestamp == header.timestamp();
+                var own =
+                        new RtpHeader(false, marked, header.payloadType(), header.sequence(), timestamp, header.ssrc());
+                frames.onPacket(from, index, own, frame, accepted);
+                timestamp += (int) Opus.ticksOf(Opus.durationUs(frame));
+            }
+        };
     }
 
     public static String offer(DtlsIdentity identity, long id) {
@@ -109,6 +133,11 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
             onStun(from, Stun.read(datagram));
         } else if (first < 64) {
             dtls.onDatagram(datagram.raw(datagram.remaining()));
+        } else if (reports != null && RtpHeader.isRtcp(datagram)) {
+            for (Rtcp report : reports.open(datagram)) {
+                env.counters().get("rtcp_reports_total:received").increment();
+                reception.onReport(report, env.nowNs());
+            }
         } else if (srtp != null) {
             onRtp(from, srtp, datagram);
         }
@@ -123,6 +152,9 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
             answered = false;
             checkAtNs = env.nowNs() + (selected == null ? CONNECT_CHECK_NS : CONSENT_CHECK_NS);
         }
+        if (reports != null && selected != null && reports.isDue()) {
+            send(selected, reports.seal(reception.report(1, env.nowNs()), false));
+        }
         return checkAtNs;
     }
 
@@ -134,11 +166,13 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     @Override
     public void onKeys(SrtpKeys keys) {
         srtp = new Srtp(keys.receiving());
+        reports = new Reports(env, keys.sending(), keys.receiving(), Reports.Share.EVEN, ice.localFragment());
     }
 
     @Override
     public void onClosed() {
         srtp = null;
+        reports = null;
         checkAtNs = Long.MAX_VALUE;
     }
 
@@ -159,9 +193,21 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
         if (payload == null) {
             env.counters().dropped("forged_or_replayed").increment();
         } else {
-            packets.onPacket(from, index, header, payload, index > highest - REPLAY_WINDOW);
+            boolean accepted = index > highest - REPLAY_WINDOW && !(index <= highest && taken.get(slot(index)));
+            if (accepted) {
+                for (long passed = Math.max(highest + 1, index - REPLAY_WINDOW); passed < index; passed++) {
+                    taken.clear(slot(passed));
+                }
+                taken.set(slot(index));
+                reception.onPacket(header, index, env.nowNs());
+            }
+            packets.onPacket(from, index, header, payload, accepted);
             highest = Math.max(highest, index);
         }
+    }
+
+    private static int slot(long index) {
+        return (int) Math.floorMod(index, REPLAY_WINDOW);
     }
 
     private void send(Address to, Writer message) {

@@ -1,6 +1,8 @@
 package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.rtp.Reception;
+import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.sdp.Description;
@@ -15,14 +17,16 @@ import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** A WebRTC encoder's connection: it opens the audio packets, and drops the rest. */
+/** A WebRTC encoder's connection: it opens the audio packets, reports on how they arrive, and drops the rest. */
 public final class Whip implements Connection.Events {
     private final Source source;
     private final Counters counters;
     private final Connection connection;
     private final int payloadType;
     private final ReplayWindow received = new ReplayWindow();
+    private final Reception reception = new Reception();
     private @Nullable Srtp srtp;
+    private @Nullable Reports reports;
     private boolean started;
 
     private Whip(Source source, WebRtcPort port, Description offer, Counters counters) {
@@ -43,14 +47,27 @@ public final class Whip implements Connection.Events {
     @Override
     public void onKeys(SrtpKeys keys) {
         srtp = new Srtp(keys.receiving());
+        reports = connection.reports(keys, Reports.Share.EVEN);
+    }
+
+    /** A browser's encoder adds error correction by the loss that it is told of. */
+    @Override
+    public void onTend() {
+        if (reports != null && reports.isDue()) {
+            int ssrc = (int) connection.ice().credentials().id();
+            connection.send(reports.seal(reception.report(ssrc, source.nowNs()), false));
+        }
     }
 
     @Override
     public void onPacket(Reader packet) {
-        RtpHeader header = RtpHeader.read(packet);
-        if (header.isRtcp()) {
+        if (RtpHeader.isRtcp(packet)) {
+            if (reports != null && reception.isReportedBy(packet)) {
+                reports.open(packet).forEach(report -> reception.onReport(report, source.nowNs()));
+            }
             return;
         }
+        RtpHeader header = RtpHeader.read(packet);
         if (srtp == null || header.payloadType() != payloadType) {
             counters.dropped("ingest_not_audio").increment();
             return;
@@ -64,6 +81,7 @@ public final class Whip implements Connection.Events {
         }
         started = true;
         received.add(index);
+        reception.onPacket(header, index, source.nowNs());
         connection.ice().heard();
         source.send(new RtpPacket(header, header.withoutPadding(body), source.nowNs()));
     }

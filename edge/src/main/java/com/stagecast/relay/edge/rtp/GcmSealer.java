@@ -46,7 +46,11 @@ final class GcmSealer {
     void seal(byte[] nonce, byte[] packet, int headerBytes, byte[] plain) throws GeneralSecurityException {
         Scratch scratch = SCRATCH.get();
         byte[] stream = keyStream(scratch, nonce, 1 + Math.ceilDiv(plain.length, BLOCK_BYTES));
-        for (int i = 0; i < plain.length; i++) {
+        int i = 0;
+        for (; i + Long.BYTES <= plain.length; i += Long.BYTES) {
+            LONG.set(packet, headerBytes + i, (long) LONG.get(plain, i) ^ (long) LONG.get(stream, BLOCK_BYTES + i));
+        }
+        for (; i < plain.length; i++) {
             packet[headerBytes + i] = (byte) (plain[i] ^ stream[BLOCK_BYTES + i]);
         }
         long[] hash = scratch.hash;

@@ -34,6 +34,15 @@ public record RtpHeader(boolean padded, boolean marker, int payloadType, int seq
     }
 
     public boolean isRtcp() {
+        return isRtcp(payloadType);
+    }
+
+    /** Reads nothing of the datagram. */
+    public static boolean isRtcp(Reader datagram) {
+        return datagram.remaining() > 1 && isRtcp(datagram.array()[datagram.position() + 1] & 0x7f);
+    }
+
+    private static boolean isRtcp(int payloadType) {
         return payloadType >= 64 && payloadType < 96;
     }
 
@@ -44,7 +53,7 @@ public record RtpHeader(boolean padded, boolean marker, int payloadType, int seq
 
     public void write(Writer out) {
         out.u8(VERSION).u8(payloadType | (marker ? MARKER : 0)).u16(sequence);
-        out.u16(timestamp >>> 16).u16(timestamp).u16(ssrc >>> 16).u16(ssrc);
+        u32(u32(out, timestamp), ssrc);
     }
 
     /** The 48-bit packet index with this sequence number that is nearest to a known index. It may be negative. */
@@ -52,7 +61,11 @@ public record RtpHeader(boolean padded, boolean marker, int payloadType, int seq
         return knownIndex + (short) (sequence - knownIndex);
     }
 
-    private static int u32(Reader in) {
+    static Writer u32(Writer out, int value) {
+        return out.u16(value >>> 16).u16(value);
+    }
+
+    static int u32(Reader in) {
         return (in.u16() << 16) | in.u16();
     }
 }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.rtp;
 
 import com.stagecast.relay.protocol.wire.Writer;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -12,17 +13,21 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/** One direction of SRTP. The packet index is the nonce, so no two packets may be sealed under one index. */
+/** One direction of SRTP, or of SRTCP. The packet index is the nonce, so no two packets may be sealed under one index. */
 public final class Srtp {
     private static final int SSRC_OFFSET = 8;
     private static final int LABEL_CIPHER = 0;
     private static final int LABEL_AUTH = 1;
     private static final int LABEL_SALT = 2;
+    private static final int LABELS_OF_REPORTS = 3;
+    private static final int REPORT_HEADER_BYTES = 8;
+    private static final int ENCRYPTED = 1 << 31;
 
     private final SecretKeySpec key;
     private final byte[] salt;
     private final byte[] nonce;
     private final Transform transform;
+    private final int ssrcOffset;
     private long sealedIndex = -1;
 
     /** A profile's cryptography, under the nonce as it stands. */
@@ -35,21 +40,79 @@ public final class Srtp {
     }
 
     public Srtp(SrtpKey master) {
+        this(master, 0, SSRC_OFFSET);
+    }
+
+    private Srtp(SrtpKey master, int labels, int ssrcOffset) {
+        this.ssrcOffset = ssrcOffset;
         try {
-            key = new SecretKeySpec(derive(master, LABEL_CIPHER, SrtpKey.KEY_BYTES), "AES");
-            salt = derive(master, LABEL_SALT, master.salt().length);
+            key = new SecretKeySpec(derive(master, labels + LABEL_CIPHER, SrtpKey.KEY_BYTES), "AES");
+            salt = derive(master, labels + LABEL_SALT, master.salt().length);
             nonce = new byte[salt.length];
             transform = switch (master.profile()) {
                 case AES_128_GCM -> new Gcm();
-                case AES_128_CM_SHA1_80 -> new CounterMode(derive(master, LABEL_AUTH, 20));
+                case AES_128_CM_SHA1_80 -> new CounterMode(derive(master, labels + LABEL_AUTH, 20));
             };
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has AES and HMAC-SHA1", e);
         }
     }
 
+    static Srtp forReports(SrtpKey master) {
+        return new Srtp(master, LABELS_OF_REPORTS, REPORT_HEADER_BYTES - Integer.BYTES);
+    }
+
     /** Adds the encrypted payload and its tag to a packet that so far holds its header. Indexes must rise. */
     public void seal(Writer packet, byte[] payload, long index) {
+        seal(packet, payload, index, index);
+    }
+
+    /**
+     * SRTCP's index travels in a word of its own. GCM authenticates that after the header and sends it after the tag. The
+     * other profile authenticates it where SRTP has its rollover count, and sends it before the tag.
+     */
+    Writer sealReport(byte[] report, int index) {
+        int word = ENCRYPTED | index;
+        Writer sealed = reportHeader(report, word);
+        int headerBytes = sealed.length();
+        seal(sealed, Arrays.copyOfRange(report, REPORT_HEADER_BYTES, report.length), index, (long) word << 16);
+        int wordAt = sealed.length() - bytesAfterWord();
+        Writer out = new Writer().raw(report, 0, REPORT_HEADER_BYTES);
+        RtpHeader.u32(out.raw(sealed.array(), headerBytes, wordAt - headerBytes), word);
+        return out.raw(sealed.array(), wordAt, bytesAfterWord());
+    }
+
+    /** What an SRTCP packet gives as its index. It is negative for one that is cut short or not encrypted. */
+    int reportIndex(byte[] packet, int length) {
+        boolean whole = length >= REPORT_HEADER_BYTES + Integer.BYTES + transform.tagBytes();
+        return whole ? ByteBuffer.wrap(packet).getInt(length - bytesAfterWord() - Integer.BYTES) ^ ENCRYPTED : -1;
+    }
+
+    /** The RTCP in a packet that has a {@link #reportIndex}, or null if it is not authentic. */
+    byte @Nullable [] openReport(byte[] packet, int length) {
+        int index = reportIndex(packet, length);
+        int word = ENCRYPTED | index;
+        int wordAt = length - bytesAfterWord() - Integer.BYTES;
+        Writer sealed = reportHeader(packet, word);
+        int headerBytes = sealed.length();
+        sealed.raw(packet, REPORT_HEADER_BYTES, wordAt - REPORT_HEADER_BYTES);
+        sealed.raw(packet, wordAt + Integer.BYTES, bytesAfterWord());
+        byte[] body = open(sealed.array(), headerBytes, sealed.length(), index, (long) word << 16);
+        return body == null
+                ? null
+                : new Writer().raw(packet, 0, REPORT_HEADER_BYTES).raw(body).toBytes();
+    }
+
+    private Writer reportHeader(byte[] packet, int word) {
+        Writer header = new Writer().raw(packet, 0, REPORT_HEADER_BYTES);
+        return transform instanceof Gcm ? RtpHeader.u32(header, word) : header;
+    }
+
+    private int bytesAfterWord() {
+        return transform instanceof Gcm ? 0 : transform.tagBytes();
+    }
+
+    private void seal(Writer packet, byte[] payload, long index, long taggedIndex) {
         if (index <= sealedIndex) {
             throw new IllegalArgumentException("SRTP index " + index + " is not above " + sealedIndex);
         }
@@ -57,7 +120,7 @@ public final class Srtp {
         try {
             int headerBytes = packet.reserve(payload.length + transform.tagBytes());
             setNonce(packet.array(), index);
-            transform.seal(packet.array(), headerBytes, payload, index);
+            transform.seal(packet.array(), headerBytes, payload, taggedIndex);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot seal SRTP packet " + index, e);
         }
@@ -65,12 +128,16 @@ public final class Srtp {
 
     /** What follows the header, in the clear, or null if the packet is not authentic. */
     public byte @Nullable [] open(byte[] packet, int headerBytes, int length, long index) {
+        return open(packet, headerBytes, length, index, index);
+    }
+
+    private byte @Nullable [] open(byte[] packet, int headerBytes, int length, long index, long taggedIndex) {
         if (length < headerBytes + transform.tagBytes()) {
             return null;
         }
         try {
             setNonce(packet, index);
-            return transform.open(packet, headerBytes, length, index);
+            return transform.open(packet, headerBytes, length, taggedIndex);
         } catch (AEADBadTagException e) {
             return null;
         } catch (GeneralSecurityException e) {
@@ -82,7 +149,7 @@ public final class Srtp {
     private void setNonce(byte[] packet, long index) {
         System.arraycopy(salt, 0, nonce, 0, salt.length);
         for (int i = 0; i < 4; i++) {
-            nonce[salt.length - 10 + i] ^= packet[SSRC_OFFSET + i];
+            nonce[salt.length - 10 + i] ^= packet[ssrcOffset + i];
         }
         for (int i = 0; i < 6; i++) {
             nonce[salt.length - 1 - i] ^= (byte) (index >>> (8 * i));

@@ -16,6 +16,9 @@ import java.util.OptionalInt;
  * @param ssrc the source of the audio that we send, or empty when we receive
  */
 public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candidates, OptionalInt ssrc) {
+    /** What encoders are asked for: the 80-byte frames that a cluster is sized by. */
+    private static final int SPEECH_BITS_PER_SECOND = 32_000;
+
     private static final long HOST_PRIORITY = 2130706431;
 
     /** The text that answers an offer. */
@@ -29,12 +32,15 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
             String format = isAudio
                     ? Integer.toString(offer.payloadType())
                     : section.formats().getFirst();
-            media.add("m=%s %d %s %s".formatted(section.kind(), taken ? 9 : 0, section.protocol(), format));
+            OptionalInt red = isAudio && ssrc.isPresent() ? offer.redType() : OptionalInt.empty();
+            String formats = red.isEmpty() ? format : format + " " + red.getAsInt();
+            media.add("m=%s %d %s %s".formatted(section.kind(), taken ? 9 : 0, section.protocol(), formats));
             media.add("c=IN IP4 0.0.0.0");
             section.value("mid").ifPresent(mid -> media.add("a=mid:" + mid));
             if (taken) {
                 mids.add(section.value("mid").orElseThrow());
                 media.addAll(isAudio ? audio(format) : video(section, format));
+                red.ifPresent(type -> media.addAll(redundancy(type, format)));
                 media.addAll(transport(offer.isPassive()));
             }
         }
@@ -46,10 +52,14 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
         String codec = "a=rtpmap:" + format + " opus/48000/2";
         String options = "a=fmtp:" + format + " minptime=10;useinbandfec=1";
         if (ssrc.isEmpty()) {
-            return List.of("a=recvonly", codec, options);
+            return List.of("a=recvonly", codec, options + ";maxaveragebitrate=" + SPEECH_BITS_PER_SECOND);
         }
-        String source = "a=ssrc:" + Integer.toUnsignedString(ssrc.getAsInt()) + " cname:stagecast";
+        String source = "a=ssrc:" + Integer.toUnsignedString(ssrc.getAsInt()) + " cname:" + ice.localFragment();
         return List.of("a=sendonly", codec, options, "a=msid:stagecast voice", source);
+    }
+
+    private static List<String> redundancy(int type, String format) {
+        return List.of("a=rtpmap:" + type + " red/48000/2", "a=fmtp:" + type + " " + format + "/" + format);
     }
 
     /** OBS gives up if its video is refused, so video is accepted, and then dropped on arrival. */

@@ -1,12 +1,15 @@
 package com.stagecast.relay.edge.sdp;
 
+import com.stagecast.relay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What a WebRTC peer's session description (RFC 8866) says about its Opus audio and its transport. */
 public final class Description {
@@ -16,6 +19,8 @@ public final class Description {
     private static final int MAX_LINES = 1000;
 
     private static final Pattern OPUS = Pattern.compile("(?i)\\d{1,3} opus/48000(/[12])?");
+    private static final Pattern RED = Pattern.compile("(?i)\\d{1,3} red/48000(/[12])?");
+    private static final Pattern MAX_PTIME = Pattern.compile("[ ;]maxptime=(\\d+)");
     private static final Pattern SHA_256 = Pattern.compile("(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}");
     private static final String ICE_TEXT = "[A-Za-z0-9+/=_-]{4,256}";
 
@@ -55,6 +60,27 @@ public final class Description {
 
     public int payloadType() {
         return payloadType;
+    }
+
+    /** The payload type under which the peer takes Opus with redundancy (RFC 2198), if it does. */
+    public OptionalInt redType() {
+        return audio.values("rtpmap")
+                .filter(RED.asMatchPredicate())
+                .mapToInt(Description::typeOf)
+                .filter(type -> type < 128 && type != payloadType)
+                .filter(type -> audio.values("fmtp").anyMatch((type + " " + payloadType + "/" + payloadType)::equals))
+                .findFirst();
+    }
+
+    /** The most audio that the peer takes in one packet. RFC 7587 makes that 120 ms unless it says otherwise. */
+    public int longestPacketUs() {
+        Stream<String> options = audio.values("fmtp")
+                .filter(value -> value.startsWith(payloadType + " "))
+                .flatMap(value -> MAX_PTIME.matcher(value).results().map(found -> found.group(1)));
+        return Stream.concat(audio.values("maxptime"), options)
+                .filter(value -> value.matches("\\d{1,3}(\\.\\d+)?"))
+                .mapToInt(value -> (int) (1000 * Double.parseDouble(value)))
+                .reduce(Frame.MAX_DURATION_US, Math::min);
     }
 
     public String iceFragment() {
@@ -101,9 +127,13 @@ public final class Description {
     private static Optional<Integer> opusType(Section section) {
         return section.values("rtpmap")
                 .filter(OPUS.asMatchPredicate())
-                .map(value -> Integer.parseInt(value.substring(0, value.indexOf(' '))))
+                .map(Description::typeOf)
                 .filter(type -> section.kind().equals("audio") && type < 128)
                 .findFirst();
+    }
+
+    private static int typeOf(String rtpmap) {
+        return Integer.parseInt(rtpmap.substring(0, rtpmap.indexOf(' ')));
     }
 
     private static List<Section> split(String text) throws SdpException {

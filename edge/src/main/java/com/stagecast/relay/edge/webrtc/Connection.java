@@ -5,6 +5,7 @@ import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.ice.IceAgent;
 import com.stagecast.relay.edge.ice.IceCredentials;
+import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -45,6 +46,9 @@ public final class Connection {
         /** Takes an SRTP or SRTCP packet that came from one of the client's addresses, and may be forged. */
         default void onPacket(Reader packet) {}
 
+        /** Comes a few times a second. */
+        default void onTend() {}
+
         /** The client said goodbye, fell silent or never finished connecting. */
         void onLost();
     }
@@ -68,6 +72,12 @@ public final class Connection {
         secured = true;
         patience = inUse ? IN_USE : IN_RESERVE;
         ice.heard();
+    }
+
+    /** The session's RTCP. Its name is the one in the answer, and new with each session (RFC 7022). */
+    public Reports reports(SrtpKeys keys, Reports.Share share) {
+        return new Reports(
+                env, keys.sending(), keys.receiving(), share, ice.credentials().localFragment());
     }
 
     /** Returns false while the client has not proved any address. */
@@ -119,6 +129,7 @@ public final class Connection {
             events.onLost();
         } else {
             ice.tend(patience.askAfterNs());
+            events.onTend();
         }
     }
 

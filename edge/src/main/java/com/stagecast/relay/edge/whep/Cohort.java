@@ -4,7 +4,6 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,8 +17,8 @@ import java.util.Set;
  * share a timeline and a numbering, so what the servers tell each other does not grow with the audience.
  */
 final class Cohort {
-    /** How long a packet may yet wait for a sender thread. */
-    private static final long ON_ITS_WAY_OUT_NS = 25 * Timing.MS;
+    /** One turn of the {@link SendQueue}: about a millisecond. */
+    static final int MOST_PLAYERS = 128;
 
     final long id;
     final long room;
@@ -29,55 +28,77 @@ final class Cohort {
     private final Env env;
     private final SendQueue queue;
     private final Runnable onSent;
-    private final Queue<Frame> waiting = new ArrayDeque<>();
+    private final Packer packer;
+    private final Queue<List<Frame>> waiting = new ArrayDeque<>();
     private final List<Packet> packets = new ArrayList<>();
     private final Writer scratch = new Writer();
     private final Counter delivered;
+    private final Counter datagrams;
     private final Counter tooOld;
     private final Counter noPath;
     private Timeline timeline = Timeline.EMPTY;
+    private int framesPerPacket = 1;
 
-    /** How far a server has got. */
-    record Mark(long index, Timeline timeline) {
+    /** How far a server has got, and how it packs. */
+    record Mark(long index, int framesPerPacket, Timeline timeline) {
         static Mark read(Reader in, long nowNs) {
-            return new Mark(in.varint(), Timeline.read(in, nowNs));
+            return new Mark(in.varint(), Math.max(1, in.u8()), Timeline.read(in, nowNs));
         }
     }
 
-    private record Packet(Frame frame, long index, Timeline place) {}
+    /**
+     * What both servers know of a cohort from its start.
+     *
+     * @param id also gives the phase of its packets
+     * @param longestUs that its players take in one packet
+     */
+    record Terms(long id, long room, long longestUs) {
+        static Terms read(Reader in) {
+            return new Terms(in.u64(), in.varint(), Math.min(in.varint(), Frame.MAX_DURATION_US));
+        }
 
-    Cohort(Env env, SendQueue queue, long id, long room, Numbering numbering, Runnable onSent) {
+        Writer write(Writer out) {
+            return out.u64(id).varint(room).varint(longestUs);
+        }
+    }
+
+    Cohort(Env env, SendQueue queue, Terms terms, Numbering numbering, Runnable onSent) {
         this.queue = queue;
         this.onSent = onSent;
         this.env = env;
-        this.id = id;
-        this.room = room;
+        id = terms.id();
+        room = terms.room();
+        packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.longestUs(), this::onRun);
         this.numbering = numbering;
         delivered = env.counters().get("whep_deliveries_total");
+        datagrams = env.counters().get("whep_packets_total");
         tooOld = env.counters().dropped("whep_too_old");
         noPath = env.counters().dropped("whep_no_path");
     }
 
-    /** Queues a frame. Only those that are still in time are kept, which bounds the queue. */
-    void offer(Frame frame) {
-        while (!waiting.isEmpty() && waiting.element().isTooOld(env.nowNs())) {
-            waiting.remove();
-            tooOld.add(tracks.size());
+    void offer(Frame frame, int newFramesPerPacket) {
+        if (!timeline.isBefore(frame)) {
+            return;
         }
-        waiting.add(frame);
-        queue.add(this);
+        framesPerPacket = newFramesPerPacket;
+        long wasDueNs = packer.dueNs();
+        packer.add(frame, framesPerPacket, env.nowNs());
+        if (packer.dueNs() != wasDueNs && packer.dueNs() != Long.MAX_VALUE) {
+            queue.timers.after(packer.dueNs() - env.nowNs(), this::flushIfDue);
+        }
     }
 
     void forgetWaiting() {
+        packer.forget();
         waiting.clear();
     }
 
     /** Returns how many packets it tried to send. */
-    int sendWaiting() {
+    int sendWaiting(Track.Spare spare) {
         numberWaiting();
         for (Track track : tracks) {
             for (int i = 0; i < packets.size(); i++) {
-                send(track, packets.get(i));
+                send(track, packets.get(i), spare);
             }
         }
         int count = packets.size() * tracks.size();
@@ -86,24 +107,55 @@ final class Cohort {
         return count;
     }
 
+    private void flushIfDue() {
+        if (env.nowNs() >= packer.dueNs()) {
+            packer.flush();
+        }
+    }
+
+    /** Only runs that are still in time are kept, which bounds the queue. */
+    private void onRun(List<Frame> run) {
+        while (!waiting.isEmpty() && waiting.element().getLast().isTooOld(env.nowNs())) {
+            tooOld.add((long) waiting.remove().size() * tracks.size());
+        }
+        waiting.add(run);
+        queue.add(this);
+    }
+
     /** Frames are numbered only as they go out, so that a mark never covers one that this server might not send. */
     private void numberWaiting() {
-        for (Frame frame = waiting.poll(); frame != null; frame = waiting.poll()) {
-            if (timeline.isBefore(frame) && !frame.hasExpired(env.nowNs() + ON_ITS_WAY_OUT_NS)) {
-                timeline = timeline.then(frame);
-                packets.add(new Packet(frame, numbering.take(timeline.step()), timeline));
+        long sentByNs = env.nowNs() + Packet.ON_ITS_WAY_OUT_NS;
+        for (List<Frame> run = waiting.poll(); run != null; run = waiting.poll()) {
+            int from = 0;
+            while (from < run.size()
+                    && (!timeline.isBefore(run.get(from)) || run.get(from).hasExpired(sentByNs))) {
+                from++;
+            }
+            if (from < run.size()) {
+                packets.add(number(run.subList(from, run.size())));
             }
         }
     }
 
-    /** A stock player cannot tell a frame's age, so it is checked again before each send. */
-    private void send(Track track, Packet packet) {
-        if (packet.frame().hasExpired(env.nowNs() + ON_ITS_WAY_OUT_NS)) {
-            tooOld.increment();
+    private Packet number(List<Frame> run) {
+        Timeline place = timeline.then(run.getFirst());
+        long expiresNs = Long.MAX_VALUE;
+        for (Frame frame : run) {
+            timeline = timeline.then(frame);
+            expiresNs = Math.min(expiresNs, frame.expiresNs());
+        }
+        return new Packet(numbering.take(place.step()), place, Packer.payloadOf(run), run.size(), expiresNs);
+    }
+
+    private void send(Track track, Packet packet, Track.Spare spare) {
+        long nowNs = env.nowNs();
+        if (!packet.isInTime(nowNs)) {
+            tooOld.add(packet.frames());
+        } else if (track.send(scratch, packet, spare, nowNs) == 0) {
+            noPath.add(packet.frames());
         } else {
-            boolean sent = track.send(
-                    scratch, packet.index(), packet.place(), packet.frame().payload());
-            (sent ? delivered : noPath).increment();
+            delivered.add(packet.frames());
+            datagrams.increment();
         }
     }
 
@@ -118,7 +170,7 @@ final class Cohort {
     }
 
     Writer writeMark(Writer out, long index) {
-        timeline.write(out.varint(index), env.nowNs());
+        timeline.write(out.varint(index).u8(framesPerPacket), env.nowNs());
         return out;
     }
 }

@@ -5,7 +5,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** What the owner of some players and their standby tell each other. Each starts with the id of a player or a cohort. */
 enum Message {
-    /** Owner: a player will check with you. Its cohort, room and ICE credentials follow. */
+    /** Owner: a player will check with you. Its cohort, room, longest packet and ICE credentials follow. */
     EXPECT,
     /** Standby: the player has checked with me. The standby's claim on the cohort follows. */
     SEEN,
@@ -15,8 +15,8 @@ enum Message {
     ENDED,
     /** Standby: I have the message, of the kind that follows, about this player. */
     RECEIVED,
-    /** Owner: I am alive. The ids and marks of the cohorts that have moved follow; its own id is 0. */
-    BEAT,
+    /** Owner: the ids and marks of the cohorts that have moved follow; its own id is 0. */
+    MARKS,
     /** Standby: my claim, the indexes that I lend, whether I have taken the cohort for good, and my own mark. */
     REPORT;
 

@@ -15,29 +15,32 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Cohort} on the server that its players called. */
 final class OwnedCohort {
     final Cohort stream;
+    final Cohort.Terms terms;
     final Playback.Placed placed;
     final @Nullable Node standby;
     final Set<Player> players = new LinkedHashSet<>();
 
     private final Env env;
     private final VoiceServer voice;
-    private final Heartbeat heartbeat;
+    private final SendQueue queue;
+    private final Marks marks;
     private final LocalListeners.Handle watch;
     private @Nullable Long claim;
     private boolean standbyForgot;
     private long ageNs;
 
-    OwnedCohort(Env env, VoiceServer voice, SendQueue queue, Heartbeat heartbeat, Playback.Placed placed) {
+    OwnedCohort(Env env, VoiceServer voice, SendQueue queue, Marks marks, Playback.Placed placed, long id) {
         this.env = env;
         this.voice = voice;
-        this.heartbeat = heartbeat;
+        this.queue = queue;
+        this.marks = marks;
         this.placed = placed;
         long room = placed.room();
         standby = placed.standby() == null ? null : placed.standby().server();
         Numbering numbering = standby == null ? Numbering.unshared() : Numbering.ofOwner();
-        stream = new Cohort(env, queue, env.random().nextLong(), room, numbering, () -> heartbeat.moved(this));
+        terms = new Cohort.Terms(id, room, placed.longestUs());
+        stream = new Cohort(env, queue, terms, numbering, () -> marks.moved(this));
         watch = voice.local().watch(room, this::onFrame);
-        heartbeat.add(this);
     }
 
     void remove(Player player) {
@@ -51,8 +54,8 @@ final class OwnedCohort {
         return standby != null && !standbyForgot && voice.peers().isLive(standby.name());
     }
 
-    boolean hasFeed() {
-        return voice.local().isFeedAlive(stream.room);
+    boolean hasPlace() {
+        return players.size() < Cohort.MOST_PLAYERS && (standby == null || hasLiveStandby());
     }
 
     long ageNs() {
@@ -68,17 +71,18 @@ final class OwnedCohort {
         standbyForgot |= claim != newClaim;
     }
 
-    void onReport(Reader in) {
+    /** An owner that can serve takes its players back from a standby that has started, by overtaking it. */
+    void onReport(Reader in, boolean isDraining) {
         onClaim(in.u64());
         long lent = in.varint();
         boolean takenForGood = in.bool();
         Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
         if (takenForGood) {
             List.copyOf(players).forEach(Player::onLost);
-        } else if (!heartbeat.isHandingOver()) {
+        } else if (!isDraining && voice.local().isFeedAlive(stream.room)) {
             stream.numbering.onReport(mark.index(), standbyForgot ? 0 : lent);
             stream.follow(mark.timeline());
-            heartbeat.moved(this);
+            marks.moved(this);
         }
     }
 
@@ -88,11 +92,10 @@ final class OwnedCohort {
 
     void close() {
         watch.close();
-        heartbeat.remove(this);
     }
 
     private void onFrame(Frame frame) {
         ageNs = env.nowNs() - frame.captureNs();
-        stream.offer(frame);
+        stream.offer(frame, queue.framesPerPacket());
     }
 }

@@ -19,7 +19,9 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,23 +29,24 @@ import org.jspecify.annotations.Nullable;
 public final class Playback {
     private static final int BUSY_RETRY_MS = 1000;
 
+    final Env env;
     final WebRtcPort port;
     final Timers timers;
     final Outbox outbox;
 
-    private final Env env;
     private final Node self;
     private final VoiceServer voice;
-    private final Heartbeat heartbeat;
+    private final Marks marks;
     private final Standby standby;
     private final JoinPace pace;
-    private final SendQueue queue = new SendQueue();
+    private final SendQueue queue;
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
-    private final Map<Placed, OwnedCohort> filling = new HashMap<>();
+    private final Map<Placed, List<OwnedCohort>> byPlace = new HashMap<>();
+    private int cohortsMade;
 
-    /** A room's players who have the same standby, or none, are one cohort. */
-    record Placed(long room, @Nullable Reservation standby) {}
+    /** A room's players who have the same standby, or none, and take packets as long can be in one cohort. */
+    record Placed(long room, @Nullable Reservation standby, long longestUs) {}
 
     public Playback(NodeContext context, VoiceServer voice, WebRtcPort port, Timers timers) {
         this.env = context.env();
@@ -53,7 +56,8 @@ public final class Playback {
         this.timers = timers;
         outbox = new Outbox(env, voice.mesh(), timers);
         pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
-        heartbeat = new Heartbeat(voice.mesh(), self.name());
+        queue = new SendQueue(env, voice.pace());
+        marks = new Marks(voice.mesh());
         standby = new Standby(env, voice, port, queue);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
@@ -70,8 +74,8 @@ public final class Playback {
 
     public long onTick(long nowNs) {
         long lookNs = standby.onTick(nowNs);
-        boolean more = queue.sendSlice();
-        return Math.min(heartbeat.onTick(nowNs), more ? nowNs : lookNs);
+        long sendNs = queue.sendSlice(nowNs);
+        return Math.min(marks.onTick(nowNs), Math.min(sendNs, lookNs));
     }
 
     void remove(Player player, OwnedCohort cohort) {
@@ -81,18 +85,25 @@ public final class Playback {
         if (cohort.players.isEmpty()) {
             cohort.close();
             cohorts.remove(cohort.stream.id);
-            filling.remove(cohort.placed, cohort);
+            byPlace.computeIfPresent(
+                    cohort.placed, (_, alike) -> alike.remove(cohort) && alike.isEmpty() ? null : alike);
         }
     }
 
-    private OwnedCohort cohortFor(long room) {
-        Placed placed = new Placed(room, voice.standbys().reserve(room));
-        OwnedCohort cohort = filling.get(placed);
-        if (cohort == null || (cohort.standby != null && !cohort.hasLiveStandby())) {
-            cohort = new OwnedCohort(env, voice, queue, heartbeat, placed);
-            cohorts.put(cohort.stream.id, cohort);
-            filling.put(placed, cohort);
+    private OwnedCohort cohortFor(long room, Description offer) {
+        Placed placed = new Placed(room, voice.standbys().reserve(room), offer.longestPacketUs());
+        List<OwnedCohort> alike = byPlace.computeIfAbsent(placed, _ -> new ArrayList<>());
+        for (OwnedCohort cohort : alike) {
+            if (cohort.hasPlace()) {
+                return cohort;
+            }
         }
+        // Cohorts get their phases in turn, so that each frame has its share of the packets.
+        cohortsMade = (cohortsMade + 1) % Packer.PHASES;
+        long id = env.random().nextLong(Long.MAX_VALUE / Packer.PHASES) * Packer.PHASES + cohortsMade;
+        OwnedCohort cohort = new OwnedCohort(env, voice, queue, marks, placed, id);
+        cohorts.put(id, cohort);
+        alike.add(cohort);
         return cohort;
     }
 
@@ -103,7 +114,7 @@ public final class Playback {
         Message kind = in.choice(Message.values());
         long id = in.u64();
         switch (kind) {
-            case EXPECT, KEYS, ENDED, BEAT -> standby.onMessage(from, kind, id, in);
+            case EXPECT, KEYS, ENDED, MARKS -> standby.onMessage(from, kind, id, in);
             case SEEN -> {
                 Player player = players.get(id);
                 if (player != null && player.isBackedBy(from.node())) {
@@ -121,7 +132,7 @@ public final class Playback {
             case REPORT -> {
                 OwnedCohort cohort = cohorts.get(id);
                 if (cohort != null) {
-                    cohort.onReport(in);
+                    cohort.onReport(in, standby.isDraining(self.name()));
                 }
             }
         }
@@ -155,7 +166,7 @@ public final class Playback {
         }
 
         private void answer(Player.Admission admission) {
-            OwnedCohort cohort = cohortFor(admission.room());
+            OwnedCohort cohort = cohortFor(admission.room(), offer);
             player = new Player(Playback.this, cohort, admission, offer, client);
             cohort.players.add(player);
             players.put(player.id(), player);

@@ -2,13 +2,14 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
-import com.stagecast.relay.edge.rtp.SrtpKey;
+import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.edge.webrtc.Connection;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -33,6 +34,7 @@ final class Player implements Session, Connection.Events {
     private final Client client;
     private final Connection connection;
     private final int payloadType;
+    private final OptionalInt redType;
     private @Nullable Keyed keyed;
     private @Nullable Long standbyClaim;
     private boolean standbyHasKeys;
@@ -42,7 +44,7 @@ final class Player implements Session, Connection.Events {
     /** What the voice server gave this listener. The pass resumes the seat on the standby. */
     record Admission(LocalListeners.Handle seat, long room, String participant, byte[] pass) {}
 
-    private record Keyed(SrtpKey key, long base, Track track) {}
+    private record Keyed(Format format, Track track) {}
 
     Player(Playback playback, OwnedCohort cohort, Admission admission, Description offer, Client client) {
         this.playback = playback;
@@ -50,6 +52,7 @@ final class Player implements Session, Connection.Events {
         this.admission = admission;
         this.client = client;
         payloadType = offer.payloadType();
+        redType = offer.redType();
         connection = playback.port.accept(offer, this);
     }
 
@@ -60,7 +63,7 @@ final class Player implements Session, Connection.Events {
     void start(Description offer, Address self) {
         Node standby = cohort.standby;
         if (standby != null) {
-            Writer expect = Message.EXPECT.about(id()).u64(cohort.stream.id).varint(admission.room());
+            Writer expect = cohort.terms.write(Message.EXPECT.about(id()));
             connection.ice().credentials().write(expect);
             playback.outbox.send(standby.name(), id(), Message.EXPECT, expect);
             connection.ice().hold();
@@ -89,10 +92,24 @@ final class Player implements Session, Connection.Events {
 
     @Override
     public void onKeys(SrtpKeys keys) {
-        long base = cohort.stream.numbering.passed();
-        keyed = new Keyed(keys.sending(), base, new Track(connection, keys.sending(), payloadType, base));
+        Format format = new Format(keys, payloadType, redType, cohort.stream.numbering.passed());
+        keyed = new Keyed(format, new Track(playback.env, connection, format, Reports.Share.EVEN));
         cohort.stream.tracks.add(keyed.track());
         shareKeys();
+    }
+
+    @Override
+    public void onPacket(Reader packet) {
+        if (keyed != null) {
+            keyed.track().onPacket(packet);
+        }
+    }
+
+    @Override
+    public void onTend() {
+        if (keyed != null) {
+            keyed.track().reportIfDue();
+        }
     }
 
     @Override
@@ -134,6 +151,9 @@ final class Player implements Session, Connection.Events {
             return;
         }
         ended = true;
+        if (keyed != null && tellBrowser) {
+            keyed.track().report(true);
+        }
         connection.close(tellBrowser);
         admission.seat().close();
         if (keyed != null) {
@@ -153,8 +173,8 @@ final class Player implements Session, Connection.Events {
     private void shareKeys() {
         if (keyed != null && standbyClaim != null && cohort.standby != null) {
             Writer message = cohort.writeMark(Message.KEYS.about(id()).u64(standbyClaim));
-            keyed.key().write(message);
-            message.u8(payloadType).varint(keyed.base()).bytes(admission.pass());
+            keyed.format().write(message);
+            message.bytes(admission.pass());
             playback.outbox.send(cohort.standby.name(), id(), Message.KEYS, message);
         }
     }

@@ -1,27 +1,52 @@
 package com.stagecast.relay.edge.whep;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import com.stagecast.relay.edge.session.Timers;
+import com.stagecast.relay.media.voice.Pace;
+import com.stagecast.relay.protocol.env.Env;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 
 /**
- * The cohorts that have frames to send. They go a slice at a time, so that heartbeats and checks are served in between.
- * Each is queued at most once: one that has to wait sends all its frames at its turn, which costs much less than a turn
- * for each, and so a server that has fallen behind catches up.
+ * The cohorts that have packets to send, each queued at most once. They go a slice at a time, so that the roll call and
+ * checks are answered in between. How long they wait goes to the server's {@link Pace}, which sets the packing.
  */
 final class SendQueue {
     private static final int PACKETS_PER_SLICE = 128;
 
-    private final SequencedSet<Cohort> waiting = new LinkedHashSet<>();
+    /** For cohorts that hold frames back. */
+    final Timers timers;
 
-    void add(Cohort cohort) {
-        waiting.add(cohort);
+    private final Env env;
+    private final Pace pace;
+    private final SequencedMap<Cohort, Long> queuedNs = new LinkedHashMap<>();
+
+    SendQueue(Env env, Pace pace) {
+        this.env = env;
+        this.pace = pace;
+        timers = new Timers(env);
     }
 
-    /** Says whether more is waiting. */
-    boolean sendSlice() {
-        for (int sent = 0; sent < PACKETS_PER_SLICE && !waiting.isEmpty(); ) {
-            sent += waiting.removeFirst().sendWaiting();
+    int framesPerPacket() {
+        return pace.framesPerDatagram();
+    }
+
+    void add(Cohort cohort) {
+        queuedNs.putIfAbsent(cohort, env.nowNs());
+    }
+
+    /** Returns when to call again. */
+    long sendSlice(long nowNs) {
+        long dueNs = timers.onTick(nowNs);
+        for (int sent = 0; sent < PACKETS_PER_SLICE && !queuedNs.isEmpty(); ) {
+            Map.Entry<Cohort, Long> next = queuedNs.pollFirstEntry();
+            pace.onWait(env.nowNs() - next.getValue());
+            sent += next.getKey().sendWaiting(spare());
         }
-        return !waiting.isEmpty();
+        return queuedNs.isEmpty() ? dueNs : nowNs;
+    }
+
+    private Track.Spare spare() {
+        return pace.isBusy() ? Track.Spare.NOTHING : pace.isTight() ? Track.Spare.BYTES : Track.Spare.DATAGRAMS;
     }
 }

@@ -1,8 +1,10 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
+import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -10,19 +12,15 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Holds the keys of other servers' players, and sends to them, unasked, when their owner's heartbeat stops. */
-final class Standby {
-    /** Until then a takeover is undone by the owner's next heartbeat, so a false alarm costs nothing. */
+/** Holds the keys of other servers' players, and sends to them, unasked, when their owner misses the cell's roll call or is drained. */
+final class Standby implements Absences.Watcher {
+    /** Until then a takeover is undone by the owner's next mark, so a false alarm costs nothing. */
     static final long TAKE_FOR_GOOD_NS = 2 * Timing.SECOND;
 
-    /** Two heartbeats missed, and half of a third. */
-    static final long SUSPECT_AFTER_NS = 5 * Heartbeat.INTERVAL_NS / 2;
-
-    private static final long LOOK_INTERVAL_NS = 5 * Timing.MS;
+    /** A notice of absence does not wait for this. */
+    static final long LOOK_INTERVAL_NS = 20 * Timing.MS;
 
     final Env env;
     final VoiceServer voice;
@@ -31,24 +29,38 @@ final class Standby {
     private final SendQueue queue;
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<StandbyCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
-    private final Map<String, Long> beatNsByOwner = new HashMap<>();
-    private long lookedNs;
+    private long lookAtNs;
 
     Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue) {
         this.queue = queue;
         this.env = env;
         this.voice = voice;
         this.port = port;
+        voice.absences().watch(this);
+        voice.absences().attendWhile(() -> !cohorts.isEmpty());
+    }
+
+    @Override
+    public void onAbsent(String server, long owedSinceNs) {
+        lookAtNs = env.nowNs();
+    }
+
+    @Override
+    public void onPresent(String server, boolean unused) {}
+
+    boolean isDraining(String server) {
+        Node node = voice.mesh().catalog().node(server);
+        return node != null && node.drainByMs() != 0;
     }
 
     void onMessage(Link from, Message kind, long id, Reader in) {
-        if (kind == Message.BEAT) {
-            onBeat(from, in);
+        if (kind == Message.MARKS) {
+            onMarks(in);
             return;
         }
         Ward ward = wards.get(id);
         boolean taken = switch (kind) {
-            case EXPECT -> ward != null || expect(from, in.u64(), in.varint(), IceCredentials.read(in));
+            case EXPECT -> ward != null || expect(from, Cohort.Terms.read(in), IceCredentials.read(in));
             case KEYS -> ward != null && ward.onKeys(in);
             default -> ward == null || ward.onEndedByOwner();
         };
@@ -61,14 +73,14 @@ final class Standby {
         if (cohorts.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        if (nowNs - lookedNs >= LOOK_INTERVAL_NS) {
-            // Silence counts only up to the last look: the socket has been read since, so a stall of ours is no alarm.
+        if (nowNs >= lookAtNs) {
+            lookAtNs = nowNs + LOOK_INTERVAL_NS;
             for (StandbyCohort cohort : List.copyOf(cohorts.values())) {
-                cohort.tend(lookedNs - beatNsByOwner.getOrDefault(cohort.owner.node(), lookedNs), nowNs);
+                String owner = cohort.owner.node();
+                cohort.tend(voice.absences().isAbsent(owner) || isDraining(owner), nowNs);
             }
-            lookedNs = nowNs;
         }
-        return lookedNs + LOOK_INTERVAL_NS;
+        return lookAtNs;
     }
 
     void remove(Ward ward, StandbyCohort cohort) {
@@ -78,21 +90,17 @@ final class Standby {
         if (cohort.wards.isEmpty()) {
             cohort.close();
             cohorts.remove(cohort.stream.id);
-            if (cohorts.values().stream().noneMatch(other -> other.owner.node().equals(cohort.owner.node()))) {
-                beatNsByOwner.remove(cohort.owner.node());
-            }
         }
     }
 
-    private boolean expect(Link owner, long cohortId, long room, IceCredentials credentials) {
-        StandbyCohort cohort = cohorts.get(cohortId);
+    private boolean expect(Link owner, Cohort.Terms terms, IceCredentials credentials) {
+        StandbyCohort cohort = cohorts.get(terms.id());
         if (wards.size() >= voice.peers().mostStandbys() || (cohort != null && cohort.isTakenForGood())) {
             return false;
         }
         if (cohort == null) {
-            cohort = new StandbyCohort(env, voice, queue, owner, cohortId, room);
-            cohorts.put(cohortId, cohort);
-            beatNsByOwner.putIfAbsent(owner.node(), env.nowNs());
+            cohort = new StandbyCohort(env, voice, queue, owner, terms);
+            cohorts.put(terms.id(), cohort);
         }
         Ward ward = new Ward(this, cohort, credentials);
         cohort.wards.add(ward);
@@ -101,8 +109,7 @@ final class Standby {
         return true;
     }
 
-    private void onBeat(Link from, Reader in) {
-        beatNsByOwner.replace(from.node(), env.nowNs());
+    private void onMarks(Reader in) {
         while (in.remaining() > 0) {
             StandbyCohort cohort = cohorts.get(in.u64());
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());

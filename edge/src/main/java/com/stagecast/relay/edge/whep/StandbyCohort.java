@@ -5,6 +5,7 @@ import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,9 @@ final class StandbyCohort {
     /** Several reports may be lost before the owner runs out of borrowed indexes. */
     private static final long LEND_STEP = Numbering.LEAD / 8;
 
+    /** An absence is told of for a little while after its end, and the owner's own word goes before that. */
+    private static final long TRUST_RETURN_NS = 250 * Timing.MS;
+
     final Cohort stream;
     final Link owner;
     final long claim;
@@ -22,9 +26,11 @@ final class StandbyCohort {
 
     private final Env env;
     private final VoiceServer voice;
+    private final SendQueue queue;
     private final LocalListeners.Handle watch;
     private State state = State.WAITING;
-    private long ownerIndex;
+    private int ownersPacking = 1;
+    private long trustUntilNs = Long.MIN_VALUE;
     private long lent;
     private long coveringSinceNs;
     private long reportAtNs;
@@ -35,13 +41,14 @@ final class StandbyCohort {
         TAKEN_FOR_GOOD
     }
 
-    StandbyCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, long id, long room) {
+    StandbyCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, Cohort.Terms terms) {
         this.env = env;
         this.voice = voice;
+        this.queue = queue;
         this.owner = owner;
         claim = env.random().nextLong();
-        stream = new Cohort(env, queue, id, room, Numbering.ofStandby(), () -> {});
-        watch = voice.local().watch(room, this::onFrame);
+        stream = new Cohort(env, queue, terms, Numbering.ofStandby(), () -> {});
+        watch = voice.local().watch(terms.room(), this::onFrame);
     }
 
     boolean isSending() {
@@ -53,12 +60,13 @@ final class StandbyCohort {
     }
 
     void onMark(Cohort.Mark mark) {
-        if (state == State.COVERING && mark.index() > stream.numbering.used()) {
-            ownerIndex = mark.index(); // The owner is back, and has overtaken whatever we sent.
+        long used = stream.numbering.used();
+        if (state == State.COVERING && (mark.index() > used || used == 0)) {
+            trustUntilNs = env.nowNs() + TRUST_RETURN_NS; // The owner is back, and has overtaken whatever we sent.
             enter(State.WAITING);
         }
         if (state == State.WAITING) {
-            ownerIndex = Math.max(ownerIndex, mark.index());
+            ownersPacking = mark.framesPerPacket();
             stream.follow(mark);
         }
         if (state == State.TAKEN_FOR_GOOD || stream.numbering.passed() >= lent + LEND_STEP) {
@@ -66,16 +74,13 @@ final class StandbyCohort {
         }
     }
 
-    void tend(long ownerSilentNs, long nowNs) {
-        boolean suspected = ownerSilentNs >= Standby.SUSPECT_AFTER_NS;
-        if (state == State.WAITING && suspected) {
+    void tend(boolean ownerIsAway, long nowNs) {
+        if (state == State.WAITING && ownerIsAway && nowNs >= trustUntilNs) {
             env.counters().get("whep_takeovers_total").increment();
             coveringSinceNs = nowNs;
             enter(State.COVERING);
-            voice.local().recent(stream.room).forEach(stream::offer);
-        } else if (state == State.COVERING && !suspected && stream.numbering.used() < Math.max(1, ownerIndex)) {
-            // The owner is back in a silent room, where we have sent nothing.
-            enter(State.WAITING);
+            // The owner may have sent some of these after its last mark, so they are cut as it would cut them.
+            voice.local().recent(stream.room).forEach(frame -> stream.offer(frame, ownersPacking));
         }
         if (state == State.COVERING) {
             cover(nowNs);
@@ -107,13 +112,14 @@ final class StandbyCohort {
 
     private void onFrame(Frame frame) {
         if (isSending()) {
-            stream.offer(frame);
+            // Until its own load shows what it has taken on, this server packs no less than the owner did.
+            stream.offer(frame, Math.max(queue.framesPerPacket(), isTakenForGood() ? 1 : ownersPacking));
         }
     }
 
     private void report() {
         lent = stream.numbering.passed();
-        reportAtNs = env.nowNs() + Heartbeat.INTERVAL_NS;
+        reportAtNs = env.nowNs() + Standby.LOOK_INTERVAL_NS / 2;
         Writer message = Message.REPORT.about(stream.id).u64(claim).varint(lent).bool(isTakenForGood());
         owner.send(stream.writeMark(message, stream.numbering.used()));
     }

@@ -64,6 +64,11 @@ record Timeline(
         return (int) Opus.ticksOf(positionUs);
     }
 
+    /** What the clock reads for sound that is captured at this time. */
+    int timestampAt(long nowNs) {
+        return (int) Opus.ticksOf(positionUs + (nowNs - captureNs) / 1000);
+    }
+
     void write(Writer out, long nowNs) {
         out.varint(grant).varint(sequence).varint(mediaUs).varint(durationUs);
         out.varint(Math.max(0, nowNs - captureNs) / 1000).varint(positionUs);

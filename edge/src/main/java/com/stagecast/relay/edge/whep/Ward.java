@@ -1,7 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.ice.IceCredentials;
-import com.stagecast.relay.edge.rtp.SrtpKey;
+import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.webrtc.Connection;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -37,6 +37,20 @@ final class Ward implements Connection.Events, LocalListeners.Events {
         }
     }
 
+    @Override
+    public void onPacket(Reader packet) {
+        if (track != null) {
+            track.onPacket(packet);
+        }
+    }
+
+    @Override
+    public void onTend() {
+        if (track != null && cohort.isSending()) {
+            track.reportIfDue();
+        }
+    }
+
     /** Keys that were sent under an earlier claim are refused: indexes that were used under it are forgotten. */
     boolean onKeys(Reader in) {
         if (in.u64() != cohort.claim) {
@@ -44,7 +58,7 @@ final class Ward implements Connection.Events, LocalListeners.Events {
         }
         if (track == null) {
             cohort.stream.follow(Cohort.Mark.read(in, standby.env.nowNs()));
-            track = new Track(connection, SrtpKey.read(in), in.u8(), in.varint());
+            track = new Track(standby.env, connection, Format.read(in), Reports.Share.ODD);
             pass = in.bytes();
             cohort.stream.tracks.add(track);
             updatePatience();

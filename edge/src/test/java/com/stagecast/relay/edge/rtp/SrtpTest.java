@@ -14,6 +14,8 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SrtpTest {
     private static final HexFormat HEX = HexFormat.of();
@@ -30,6 +32,22 @@ class SrtpTest {
     void sealsWithGcmAsLibsrtpDoes() {
         assertThat(HEX.formatHex(seal(key(Profile.AES_128_GCM), 0x1234)))
                 .endsWith("c5002ede04cfdd2eb91159e0880aa06ed2976826f796b201df3131a127e8a392");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "AES_128_CM_SHA1_80, 7128035be487b9bdbef89041f977a5a880000001993e08cd54d6c1230798",
+        "AES_128_GCM, c98b8b5df0392a55852b6c21ac8e7025c52c6fbea2b3b446ea31123ba88ce61e80000001"
+    })
+    void sealsAndOpensReportsAsLibsrtpDoes(Profile profile, String sealedEnd) {
+        byte[] report = HEX.parseHex("81c8000bcafebabe" + HEX.formatHex(PAYLOAD));
+        Srtp srtcp = Srtp.forReports(key(profile));
+        byte[] sealed = srtcp.sealReport(report, 1).toBytes();
+
+        assertThat(HEX.formatHex(sealed)).isEqualTo("81c8000bcafebabe" + sealedEnd);
+        assertThat(srtcp.openReport(sealed, sealed.length)).isEqualTo(report);
+        sealed[10] ^= 1;
+        assertThat(srtcp.openReport(sealed, sealed.length)).isNull();
     }
 
     @Property(seed = "1", tries = 300)

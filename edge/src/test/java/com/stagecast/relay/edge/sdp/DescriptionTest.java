@@ -57,6 +57,11 @@ class DescriptionTest {
     }
 
     @Test
+    void asksAnEncoderForTheBitrateThatAClusterIsSizedBy() throws SdpException {
+        assertThat(ANSWER.to(new Description(OBS))).contains(";maxaveragebitrate=32000\r\n");
+    }
+
+    @Test
     void startsTheHandshakeForAPeerThatWillNot() throws SdpException {
         assertThat(ANSWER.to(new Description(OBS.replace("actpass", "passive"))))
                 .contains("a=setup:active");

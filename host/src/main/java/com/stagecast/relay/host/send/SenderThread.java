@@ -1,7 +1,7 @@
 package com.stagecast.relay.host.send;
 
-import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.linux.Precedence;
+import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;

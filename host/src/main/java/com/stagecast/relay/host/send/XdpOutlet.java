@@ -67,7 +67,8 @@ final class XdpOutlet implements Outlet {
             ordinary.send(from, to, datagram, offset, length);
             ordinaryHasSome = true;
         } else if (!xdp.add(
-                frame.bytes(), frame.wrap(hop.ethernetAddress(), hop.source(), from.port(), to, datagram, offset, length))) {
+                frame.bytes(),
+                frame.wrap(hop.ethernetAddress(), hop.source(), from.port(), to, datagram, offset, length))) {
             full.increment();
             flush();
         } else if (++queued == BATCH) {

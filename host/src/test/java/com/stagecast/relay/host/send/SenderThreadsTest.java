@@ -63,7 +63,12 @@ class SenderThreadsTest {
         try (Socket socket = Socket.udp(Probe.LOOPBACK)) {
             Outlet outlet = counting.onThreads(4).open(socket, counters);
             for (int i = 0; i < 4 * 960; i++) {
-                outlet.send(socket, Address.ipv4(0x7f010000 + i, socket.localAddress().port()), new byte[1], 0, 1);
+                outlet.send(
+                        socket,
+                        Address.ipv4(0x7f010000 + i, socket.localAddress().port()),
+                        new byte[1],
+                        0,
+                        1);
             }
             outlet.close();
             outlet.measure();

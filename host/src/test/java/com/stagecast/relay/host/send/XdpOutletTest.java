@@ -1,20 +1,20 @@
 package com.stagecast.relay.host.send;
 
-import java.io.UncheckedIOException;
-import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.host.Port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.Port;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.sim.Probe;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;

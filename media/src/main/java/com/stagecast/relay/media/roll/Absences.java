@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * A voice server's side of the {@link RollCall}: it answers, and learns who does not. A server is absent if every bridge
@@ -34,6 +35,7 @@ public final class Absences {
     private final Map<Link, Call> calls = new LinkedHashMap<>();
     private final Map<String, Absence> absent = new LinkedHashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
+    private final List<BooleanSupplier> reasonsToAttend = new ArrayList<>();
     private final Writer out = new Writer();
     private boolean hasNews;
     private long weighAtNs;
@@ -87,6 +89,11 @@ public final class Absences {
         watchers.add(watcher);
     }
 
+    /** Only a server that is on the roll hears of absences, so one that stands by without seats says when it does. */
+    public void attendWhile(BooleanSupplier standsBy) {
+        reasonsToAttend.add(standsBy);
+    }
+
     public boolean isAbsent(String server) {
         Absence absence = absent.get(server);
         return absence != null && absence.told;
@@ -116,7 +123,7 @@ public final class Absences {
      * @param newHoldNs how long it may keep a frame before that lag
      */
     public void state(boolean hasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
-        attends = hasListeners;
+        attends = hasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
         fed = hasFeed;
         lagNs = Math.min(newLagNs, GONE_AFTER_NS / 2); // a failover may wait this out twice
         holdNs = newHoldNs;

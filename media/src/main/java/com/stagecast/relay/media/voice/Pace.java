@@ -14,7 +14,7 @@ import com.stagecast.relay.protocol.wire.Timing;
  * <p>Its signal is how long audio waits, in this server or in the network that its listeners share. The step rises with
  * the wait and falls when the load would fit a step lower. Admission and the patience that the server asks for follow.
  */
-final class Pace {
+public final class Pace {
     /** Reached on load alone, before anything waits. */
     static final int USUAL_FRAMES = 3;
 
@@ -73,6 +73,11 @@ final class Pace {
         setStep(leastStep);
     }
 
+    /** For an edge, which packs as the server bundles. */
+    public int framesPerDatagram() {
+        return Math.min(step, MOST_FRAMES);
+    }
+
     /** Of how many frames in a row {@link #kept} are sent. */
     int cycle() {
         return Math.min(step, LONGEST_CYCLE);
@@ -98,12 +103,12 @@ final class Pace {
     }
 
     /** Whether work that can wait should. */
-    boolean isTight() {
+    public boolean isTight() {
         return Math.max(cpu, load) > TIGHT_LOAD;
     }
 
     /** Whether listeners should do without repairs. */
-    boolean isBusy() {
+    public boolean isBusy() {
         return sheds() || isCongested() || isLate(lagNs());
     }
 
@@ -118,7 +123,7 @@ final class Pace {
     }
 
     /** Audio has waited this long, to be read or to be sent. */
-    void onWait(long waitedNs) {
+    public void onWait(long waitedNs) {
         waitNs = Math.max(waitNs, waitedNs);
     }
 

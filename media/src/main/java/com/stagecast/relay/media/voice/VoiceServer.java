@@ -73,6 +73,10 @@ public final class VoiceServer implements Machine {
         return absences;
     }
 
+    public Pace pace() {
+        return pace;
+    }
+
     public Door door() {
         return door;
     }

@@ -6,18 +6,24 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.rtp.OpusFrames;
+import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
@@ -27,11 +33,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** A simulated cell in which two casters never stop talking, and one WHEP player listens. */
 final class Show implements Client {
     static final String ROOM = "final";
 
+    private static final int OPUS_TOC = 0x78;
+    private static final int RED_TYPE = 63;
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
 
     final SimCluster cluster;
@@ -44,13 +54,29 @@ final class Show implements Client {
     Session session;
     boolean ended;
 
+    BooleanSupplier losesAudio = () -> false;
+    private final String offerLines;
     private String answer;
 
-    /** Times are the world's. */
-    record Packet(Address from, long index, int timestamp, long captureNs, long arrivalNs, boolean accepted) {}
+    /** Times are the world's, and the capture is the first frame's. The speakers are their initials. */
+    record Packet(
+            Address from,
+            long index,
+            int timestamp,
+            long captureNs,
+            long arrivalNs,
+            boolean accepted,
+            int frames,
+            String speakers) {}
 
     Show(long seed) throws Exception {
-        cluster = SimCluster.start(Scale.of(1, 3, 100), seed);
+        this(seed, 0, "");
+    }
+
+    /** The lines are added to the player's offer. */
+    Show(long seed, int framesPerDatagram, String offerLines) throws Exception {
+        this.offerLines = offerLines;
+        cluster = SimCluster.start(Scale.of(1, 3, 100).with(new Servers(List.of(), framesPerDatagram, 0)), seed);
         edges = new SimEdges(cluster);
         cluster.ok(new Write.CreateRoom(ROOM));
         talk("ana");
@@ -61,18 +87,21 @@ final class Show implements Client {
         call("fan", seed);
 
         phone = cluster.client();
-        player = phone.run(new WhepPlayer(
-                edges.client(phone),
-                IDENTITY,
-                seed,
-                answer,
-                (from, index, header, payload, accepted) -> packets.add(new Packet(
-                        from,
-                        index,
-                        header.timestamp(),
-                        ByteBuffer.wrap(payload).getLong(),
-                        cluster.world().nowNs(),
-                        accepted))));
+        player = new WhepPlayer(edges.client(phone), IDENTITY, seed, answer, this::onPacket);
+        phone.run(new Machine() {
+            @Override
+            public void onDatagram(Address from, Reader datagram) {
+                boolean isAudio = datagram.array()[0] < 0 && !RtpHeader.isRtcp(datagram);
+                if (!isAudio || !losesAudio.getAsBoolean()) {
+                    player.onDatagram(from, datagram);
+                }
+            }
+
+            @Override
+            public long onTick() {
+                return player.onTick();
+            }
+        });
         standby = cluster.nodes(Role.VOICE).stream()
                 .map(SimNode::node)
                 .filter(node -> portOf(node).equals(player.candidates().get(1)))
@@ -87,7 +116,7 @@ final class Show implements Client {
     void call(String participant, long seed) throws Exception {
         answer = null;
         String token = cluster.token(participant, ROOM, Claims.Access.LISTENER);
-        edges.on(owner).play(token, new Description(WhepPlayer.offer(IDENTITY, seed)), this);
+        edges.on(owner).play(token, new Description(WhepPlayer.offer(IDENTITY, seed) + offerLines), this);
         assertThat(cluster.world().runUntil(() -> answer != null, Timing.SECOND))
                 .isTrue();
     }
@@ -102,6 +131,10 @@ final class Show implements Client {
 
     long counter(Node node, String name) {
         return cluster.node(node.name()).counter(name);
+    }
+
+    long reportsOpened() {
+        return phone.counters().get("rtcp_reports_total:received").value();
     }
 
     /** What a jitter buffer passes on: the first accepted copy of each moment, put back in order. */
@@ -139,18 +172,46 @@ final class Show implements Client {
         ended = true;
     }
 
+    private void onPacket(Address from, long index, RtpHeader header, byte[] payload, boolean accepted) {
+        Reader in = new Reader(payload);
+        if (header.payloadType() == RED_TYPE) {
+            int place = (in.u16() << 16) | in.u16();
+            in.skip(1);
+            note(from, index - 1, header.timestamp() - (place >> 10 & 0x3fff), in.raw(place & 0x3ff), accepted);
+        }
+        note(from, index, header.timestamp(), in.raw(in.remaining()), accepted);
+    }
+
+    /** Other encoders than this class's send a bare time. */
+    private void note(Address from, long index, int timestamp, byte[] payload, boolean accepted) {
+        boolean isOurs = (payload[0] & ~3) == OPUS_TOC;
+        List<byte[]> frames = isOurs ? OpusFrames.read(payload).frames() : List.of(payload);
+        String speakers = frames.stream()
+                .map(frame -> String.valueOf((char) frame[frame.length - 1]))
+                .distinct()
+                .collect(Collectors.joining());
+        long captureNs = ByteBuffer.wrap(frames.getFirst()).getLong();
+        packets.add(new Packet(
+                from, index, timestamp, captureNs, cluster.world().nowNs(), accepted, frames.size(), speakers));
+    }
+
     private void talk(String name) {
         SimProcess process = cluster.client();
         String token = cluster.token(name, ROOM, Claims.Access.SPEAKER);
         sendFrames(
+                name,
                 process,
                 process.run(new SpeakerMachine(
                         process, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
     }
 
-    private void sendFrames(SimProcess process, SpeakerMachine speaker) {
-        byte[] payload = ByteBuffer.allocate(8).putLong(cluster.world().nowNs()).array();
+    private void sendFrames(String name, SimProcess process, SpeakerMachine speaker) {
+        byte[] payload = new Writer()
+                .u8(OPUS_TOC)
+                .u64(cluster.world().nowNs())
+                .u8(name.charAt(0))
+                .toBytes();
         process.post(() -> speaker.send(payload, 20_000, process.nowNs()));
-        cluster.world().after(20 * Timing.MS, () -> sendFrames(process, speaker));
+        cluster.world().after(20 * Timing.MS, () -> sendFrames(name, process, speaker));
     }
 }

@@ -55,7 +55,7 @@ class WhepFailoverTest {
 
         List<Packet> packets = show.packets;
         int bens = IntStream.range(before, packets.size())
-                .filter(i -> packets.get(i).captureNs() - packets.get(i - 1).captureNs() > 20 * Timing.MS)
+                .filter(i -> packets.get(i).speakers().contains("b"))
                 .findFirst()
                 .orElseThrow();
         assertThat(packets.get(bens - 1).arrivalNs())
@@ -115,6 +115,17 @@ class WhepFailoverTest {
     }
 
     @Test
+    void aCutBetweenTheTwoServersIsNoAlarm() throws Exception {
+        Show show = new Show(6);
+        Set<String> cut = Set.of(show.standby.name());
+        show.cluster.fleet().impose(show.owner, new Conditions(0, 0, 0, false, false, false, cut, 0, 0));
+        show.run(5000);
+
+        assertThat(show.counter(show.standby, "whep_takeovers_total")).isZero();
+        assertThat(show.gapMs()).isLessThan(25);
+    }
+
+    @Test
     void aPlayerThatWasGivenADeadStandbyIsAskedToConnectAgain() throws Exception {
         Show show = new Show(6);
         show.edges.kill(show.standby);
@@ -163,6 +174,7 @@ class WhepFailoverTest {
             Node victim = ownerSuffers ? show.owner : show.standby;
             Set<String> cut = Set.of((ownerSuffers ? show.standby : show.owner).name());
             show.cluster.fleet().impose(victim, new Conditions(0.1, 0.1, 0, false, false, false, cut, 0, 0));
+            show.edges.pause(show.owner, 100 * Timing.MS); // starts the standby, which then misses the owner's return
             show.cluster.ok(new Write.GrantFloor(Show.ROOM, turn % 2 == 0 ? "ben" : "ana"));
             show.run(random.nextLong(turn == 19 ? 10_000 : 800));
             show.cluster.fleet().impose(victim, Conditions.NONE);

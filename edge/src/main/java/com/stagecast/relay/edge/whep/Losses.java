@@ -1,0 +1,44 @@
+package com.stagecast.relay.edge.whep;
+
+import com.stagecast.relay.edge.rtp.Rtcp;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** Tells from a player's reports whether its own path loses packets. */
+final class Losses {
+    /** A repeat that arrives hides the loss from the next reports too, so one report counts for several. */
+    private static final long MEMORY_NS = 30 * Timing.SECOND;
+
+    private final Env env;
+    private long sent;
+    private long afterSkip;
+    private long reported;
+    private int lost;
+    private long lossyUntilNs = Long.MIN_VALUE;
+
+    Losses(Env env) {
+        this.env = env;
+    }
+
+    boolean isLossy(long nowNs) {
+        return nowNs < lossyUntilNs;
+    }
+
+    void onSent(long index) {
+        afterSkip = index == sent + 1 ? afterSkip : index;
+        sent = index;
+    }
+
+    /** A player counts as lost the indexes that this server skipped, so a report that spans some is no evidence. */
+    void onReport(Rtcp.Received report) {
+        long highest = sent + (short) (report.highest() - sent);
+        if (reported >= afterSkip && highest > reported && highest <= sent) {
+            long newlyLost = Math.clamp(report.lost() - lost, 0, highest - reported);
+            env.counters().get("whep_reported_packets_total:due").add(highest - reported);
+            env.counters().get("whep_reported_packets_total:lost").add(newlyLost);
+            lossyUntilNs = newlyLost > 0 ? env.nowNs() + MEMORY_NS : lossyUntilNs;
+        }
+        reported = Math.min(highest, sent);
+        lost = report.lost();
+    }
+}

@@ -1,0 +1,19 @@
+package com.stagecast.relay.edge.whep;
+
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * What every player of a cohort is sent, before each one's encryption.
+ *
+ * @param place of its first frame
+ * @param expiresNs when the first of its frames does
+ */
+record Packet(long index, Timeline place, byte[] payload, int frames, long expiresNs) {
+    /** How long a packet may yet wait for a sender thread. */
+    static final long ON_ITS_WAY_OUT_NS = 25 * Timing.MS;
+
+    /** A stock player cannot tell a frame's age, so this is asked before each send. */
+    boolean isInTime(long nowNs) {
+        return nowNs + ON_ITS_WAY_OUT_NS < expiresNs;
+    }
+}
