@@ -42,6 +42,13 @@ groups:
         expr: sum by (cell) (rate(stagecast_holes_in_both_lanes_total[30s])) / count by (cell) (stagecast_holes_in_both_lanes_total) > 0.5
         labels: {severity: page}
         annotations: {summary: "{{ $labels.cell }} misses frames on both lanes"}
+      - alert: RoomOverBitrate
+        expr: |
+          sum by (room) (stagecast_room_egress_kbit_s) > scalar(sum(stagecast_room_egress_kbit_s)) / 10
+          and max by (room) (stagecast_room_kbit_s) > 48
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.room }} sends {{ $value }} kbit/s of audio, at over 1.5 times the bitrate that a cluster is sized by"}
       - alert: LaneArrivesExpired
         expr: sum by (cell, reason) (rate(stagecast_dropped_total{reason=~"too_old_on_lane_.*"}[30s])) > 1
         for: 10s

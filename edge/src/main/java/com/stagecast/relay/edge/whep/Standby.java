@@ -46,7 +46,7 @@ final class Standby implements Absences.Watcher {
     }
 
     @Override
-    public void onPresent(String server, boolean unused) {}
+    public void onPresent(String server, boolean restarted) {}
 
     boolean isDraining(String server) {
         Node node = voice.mesh().catalog().node(server);

@@ -36,6 +36,11 @@ final class Audience {
     /** How often in a row {@link DeadAir} has found its speaker connected and quiet. */
     int quietLooks;
 
+    /** The audio that has come since {@link Egress} last looked, and when that was. */
+    long audioBytes;
+
+    long weighedNs;
+
     interface Watcher {
         void onFrame(Frame frame);
     }
@@ -64,6 +69,7 @@ final class Audience {
     }
 
     private void passOn(FrameBuffer frame, long nowNs) {
+        audioBytes += frame.payloadBytes();
         broadcast.onFrame(frame, nowNs);
         if (!watchers.isEmpty()) {
             Frame lasting = frame.toFrame();

@@ -31,6 +31,7 @@ public final class VoiceServer implements Machine {
     private final Door door;
     private final RemoteListeners remote;
     private final LocalListeners local;
+    private final Egress egress;
     private long stepAtNs;
 
     public VoiceServer(NodeContext context) {
@@ -53,6 +54,7 @@ public final class VoiceServer implements Machine {
         door = new Door(context, mesh, roster.peers());
         remote = new RemoteListeners(context, mesh.catalog(), admission, seats, pace, roster.standbys(), door);
         local = new LocalListeners(env, admission, seats);
+        egress = new Egress(env.counters(), audiences, roster.peers(), mesh.catalog());
         mesh.serve(remote);
         mesh.feed().watch(seats::onChange);
     }
@@ -121,6 +123,7 @@ public final class VoiceServer implements Machine {
         seats.step(nowNs);
         seats.renewals.step(nowNs);
         remote.step(nowNs);
+        egress.step(nowNs);
         boolean fed = audiences.isAnyFeedAlive();
         roster.setFeedAlive(fed);
         roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested());

@@ -22,6 +22,11 @@ public final class Counters {
         return get("dropped_total:" + reason);
     }
 
+    /** Ends a gauge whose label has lost its meaning. */
+    public void remove(String name) {
+        byName.remove(name);
+    }
+
     /** May be called from any thread. */
     public SortedMap<String, Long> snapshot() {
         SortedMap<String, Long> values = new TreeMap<>();

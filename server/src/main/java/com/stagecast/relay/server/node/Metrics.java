@@ -25,7 +25,8 @@ import java.util.TreeMap;
 /** Turns counters into Prometheus's text format. A counter's own label is {@code kind} unless it is listed here. */
 final class Metrics {
     private static final String TOTAL = "_total";
-    private static final Map<String, String> OWN_LABELS = Map.of("dropped_total", "reason", "build_info", "version");
+    private static final Map<String, String> OWN_LABELS = Map.of(
+            "dropped_total", "reason", "build_info", "version", "room_kbit_s", "room", "room_egress_kbit_s", "room");
 
     private Metrics() {}
 
