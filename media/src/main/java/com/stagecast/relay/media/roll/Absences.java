@@ -27,6 +27,9 @@ public final class Absences {
     /** Longer than a stall. Its listeners are leaving it by then. */
     private static final long GONE_AFTER_NS = 200 * Timing.MS;
 
+    /** A server that has lost its listeners through a fault must not pass for a sound standby. */
+    private static final long STAY_ON_ROLL_NS = 30 * Timing.SECOND;
+
     private static final long ENROL_AGAIN_NS = 100 * Timing.MS;
 
     private final Env env;
@@ -40,6 +43,7 @@ public final class Absences {
     private boolean hasNews;
     private long weighAtNs;
     private boolean attends;
+    private long attendsUntilNs;
     private boolean fed;
     private long lagNs;
     private long holdNs;
@@ -117,13 +121,15 @@ public final class Absences {
     /**
      * What this server answers from now on.
      *
-     * @param hasListeners if not, it leaves the roll, so that an idle cell calls none
+     * @param hasListeners if not, it soon leaves the roll, so that an idle cell calls none
      * @param hasFeed if not, it stays silent
      * @param newLagNs how much longer than usual it is to be waited for
      * @param newHoldNs how long it may keep a frame before that lag
      */
     public void state(boolean hasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
-        attends = hasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
+        boolean needed = hasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
+        attendsUntilNs = needed ? env.nowNs() + STAY_ON_ROLL_NS : attendsUntilNs;
+        attends = env.nowNs() < attendsUntilNs;
         fed = hasFeed;
         lagNs = Math.min(newLagNs, GONE_AFTER_NS / 2); // a failover may wait this out twice
         holdNs = newHoldNs;

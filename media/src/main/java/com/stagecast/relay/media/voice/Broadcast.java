@@ -25,7 +25,7 @@ final class Broadcast {
     /** After this much silence, beacons slow down. */
     private static final long LULL_AFTER_NS = 100 * Timing.MS;
 
-    private static final long LULL_BEACON_NS = 200 * Timing.MS;
+    private static final long LULL_BEACON_NS = 160 * Timing.MS;
     private static final int REPEATED_FRAMES = 6;
     private static final int FRAME_HEADER_BYTES = 32;
 
@@ -72,7 +72,7 @@ final class Broadcast {
         Wave wave = waveWithRoom(repeats, behind, before != null && before.plays ? before.next : backlog.end(), nowNs);
         wave.add(seat);
         if (before != null && before.plays && wave.plays && before.next < Math.min(wave.next, backlog.end())) {
-            sendTo(seat, Math.max(before.next, backlog.start()), backlog.end(), nowNs);
+            sendTo(seat, Math.max(before.next, backlog.start()), backlog.end(), true, nowNs);
         }
     }
 
@@ -194,28 +194,26 @@ final class Broadcast {
     int catchUp(RemoteSeat seat, Mark after, Mark upTo, long nowNs) {
         backlog.expire(nowNs);
         long to = backlog.after(upTo);
-        return sendTo(seat, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, nowNs);
+        return sendTo(seat, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, true, nowNs);
     }
 
-    /** The mark after which only the newest frame comes. */
-    Mark beforeNewest() {
-        return backlog.before(backlog.end() - 1);
+    /** The same for a listener who asks for cover. If its mark is no longer kept, most that is would come too late. */
+    int cover(RemoteSeat seat, Mark after, long nowNs) {
+        backlog.expire(nowNs);
+        boolean isKept = backlog.after(after) > backlog.start() || !backlog.before(backlog.start()).equals(Mark.NONE);
+        return isKept
+                ? catchUp(seat, after, Mark.LAST, nowNs)
+                : sendTo(seat, Math.max(backlog.start(), backlog.end() - 1), backlog.end(), false, nowNs);
     }
 
-    /** Whether all the frames after a mark are still kept. */
-    boolean reachesBackTo(Mark mark) {
-        return backlog.after(mark) > backlog.start()
-                || !backlog.before(backlog.start()).equals(Mark.NONE);
-    }
-
-    private int sendTo(RemoteSeat seat, long from, long to, long nowNs) {
+    private int sendTo(RemoteSeat seat, long from, long to, boolean chained, long nowNs) {
         Wave wave = seat.wave;
         long promiseNs = wave == null || !wave.plays ? 0 : Math.max(1, wave.dueNs - nowNs);
         long next = from;
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
-            writeHead(wave != null && wave.standsBy(), promiseNs, next, next != backlog.start(), nowNs);
+            writeHead(wave != null && wave.standsBy(), promiseNs, next, chained && next != backlog.start(), nowNs);
             next = fanOut.send(fanOut.only(seat), 1, roomKey, backlog, next, to);
             datagrams++;
         } while (next < to);

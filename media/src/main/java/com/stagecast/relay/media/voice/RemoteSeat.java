@@ -53,6 +53,7 @@ final class RemoteSeat extends Seat {
     private long coverEndNs;
     private long pingOffsetNs; // from the listener's clock to the arrival of its last ping
     private String behind = NOBODY;
+    private Reply.@Nullable Standby toRepeat;
     private boolean drawnForPanel;
     private boolean wantsRepeats;
     private byte reportSerial;
@@ -164,8 +165,11 @@ final class RemoteSeat extends Seat {
         } else {
             drawnForPanel |= server.panel.draws(seats().count(State.SEATED));
             Reply.Standby advice = advice(server.standbys.replace(claim(), ""));
-            if (advice != null) {
-                server.send(session, advice);
+            // A listener cannot tell that its standby has restarted, so nothing else would make up for a lost word.
+            Reply.Standby word = advice != null ? advice : toRepeat;
+            toRepeat = advice;
+            if (word != null) {
+                server.send(session, word);
             }
         }
     }
@@ -229,11 +233,7 @@ final class RemoteSeat extends Seat {
         } else {
             coverEndNs = nowNs + COVER_NS;
             place(nowNs);
-            // After a longer silence, most of what is kept would come too late.
-            catchUp(
-                    audience.broadcast.reachesBackTo(after) ? after : audience.broadcast.beforeNewest(),
-                    Mark.LAST,
-                    nowNs);
+            spentUntilNs += ALLOWANCE.costNs() * audience.broadcast.cover(this, after, nowNs);
             server.env.counters().get("covers_total").increment();
         }
     }

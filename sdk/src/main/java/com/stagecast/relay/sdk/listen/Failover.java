@@ -111,7 +111,7 @@ final class Failover {
         long trialNs = leaving ? 0 : standby.trialNs() * (limps && !standby.isUnasked() ? DOUBTFUL : 1);
         enter(next(server, cover, leaving, trialNs));
         verdict = state == State.COMPARING ? Integer.signum(cover.compareTo(server)) : 0;
-        if (verdict > 0 && nowNs >= askedUntilNs) {
+        if (verdict > 0 && standby.isUnasked()) {
             return Long.MAX_VALUE; // it plays unasked, and each of its datagrams brings another look
         } else if (state == State.ASKING || verdict > 0) {
             ask(standby, played, nowNs);

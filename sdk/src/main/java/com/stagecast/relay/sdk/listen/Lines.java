@@ -1,5 +1,8 @@
 package com.stagecast.relay.sdk.listen;
 
+import java.util.List;
+import java.util.ArrayList;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.Consumer;
@@ -136,6 +139,12 @@ final class Lines {
         Line last = server == null && standby == null ? lapsed : null;
         lapsed = last == null ? lapsed : null;
         return last;
+    }
+
+    List<Address> addresses() {
+        List<Address> all = new ArrayList<>();
+        forEach(line -> all.add(line.address));
+        return all;
     }
 
     void setOnPanel(boolean isOnPanel) {

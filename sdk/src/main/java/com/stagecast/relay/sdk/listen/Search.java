@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import java.util.Comparator;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
@@ -56,6 +57,7 @@ final class Search implements Locator.Events {
     private Goal goal = Goal.NONE;
     private @Nullable Address skipped;
     private List<Address> candidates = List.of();
+    private List<Address> failing = List.of();
     private String candidateCell = "";
     private @Nullable Line line;
     private long askAtNs = Long.MAX_VALUE;
@@ -108,6 +110,11 @@ final class Search implements Locator.Events {
         return !hasTicket()
                 ? null
                 : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server));
+    }
+
+    /** Has these servers tried last: a door may not know yet that they have failed, or cannot know. */
+    void distrust(List<Address> servers) {
+        failing = servers;
     }
 
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
@@ -224,7 +231,7 @@ final class Search implements Locator.Events {
         jam.onAnswer(locator.answerNs(), nowNs);
         candidates = useless
                 ? List.of()
-                : servers.stream().filter(server -> !server.equals(skipped)).collect(Collectors.toList());
+                : servers.stream().filter(server -> !server.equals(skipped)).sorted(Comparator.comparing(failing::contains)).collect(Collectors.toList());
         offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, nowNs - askedNs);
         dialNext(0);
     }
