@@ -4,6 +4,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -38,7 +39,6 @@ public final class Absences {
     private final Map<String, Absence> absent = new LinkedHashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private final List<BooleanSupplier> reasonsToAttend = new ArrayList<>();
-    private final Map<String, Beat> beats = new LinkedHashMap<>();
     private final Writer out = new Writer();
     private boolean hasNews;
     private long weighAtNs;
@@ -138,17 +138,13 @@ public final class Absences {
     /** Call it after reading the socket, so that a server that wakes from a pause acts on the newest calls alone. */
     public void onTick(long nowNs) {
         if (nowNs >= enrolAtNs) {
-            enrolAtNs = nowNs + RollCall.INTERVAL_NS;
-            if (attends && fed) {
-                out.clear()
-                        .choice(Topic.ROLL)
-                        .varint(nowNs / 1000)
-                        .varint(lagNs / Timing.MS)
-                        .varint(holdNs / Timing.MS);
-                mesh.links(Role.VOICE).stream().filter(Link::isDialed).forEach(peer -> peer.send(out));
+            enrolAtNs = nowNs + ENROL_AGAIN_NS;
+            calls.values().removeIf(call -> nowNs - call.heardNs > ENROL_AGAIN_NS);
+            for (Link bridge : mesh.links(Role.BRIDGE)) {
+                if (attends && !calls.containsKey(bridge)) {
+                    answer(bridge, 0);
+                }
             }
-            beats.values().removeIf(beat -> nowNs - beat.sentNs() > 5 * Timing.SECOND);
-            hasNews = true;
         }
         if (hasNews || (!absent.isEmpty() && nowNs >= weighAtNs)) {
             hasNews = false;
@@ -157,19 +153,31 @@ public final class Absences {
         }
     }
 
-    public long dueNs() {
-        return enrolAtNs;
-    }
-
-    /** Trial: every server beats to every other, and each judges for itself. */
-    private void onCall(Link peer, Reader in) {
-        long sentNs = peer.clock().earliestLocalNs(in.varint(), env.nowNs());
-        if (peer.clock().isKnown()) {
-            beats.put(peer.node(), new Beat(sentNs, RollCall.readNs(in), RollCall.readNs(in)));
+    private void onCall(Link bridge, Reader in) {
+        if (bridge.role() != Role.BRIDGE) {
+            throw new MalformedException("bridges call the roll");
+        }
+        long calledUs = in.varint();
+        answer(bridge, calledUs);
+        Call call = calls.computeIfAbsent(bridge, _ -> new Call());
+        call.heardNs = env.nowNs();
+        call.delayNs =
+                bridge.clock().isKnown() ? call.heardNs - bridge.clock().earliestLocalNs(calledUs, call.heardNs) : 0;
+        call.owedSinceNs.clear();
+        while (in.remaining() > 0) {
+            call.owedSinceNs.put(in.text(), call.heardNs - RollCall.readNs(in));
+            hasNews = true;
         }
     }
 
-    private record Beat(long sentNs, long lagNs, long holdNs) {}
+    private void answer(Link bridge, long calledUs) {
+        if (!attends) {
+            bridge.send(out.clear().choice(Topic.ROLL));
+        } else if (fed) {
+            out.clear().choice(Topic.ROLL).varint(calledUs);
+            bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS));
+        }
+    }
 
     /** A server that starts dials its peers as soon as it has heard from a bridge. */
     private int sessionsWith(String server) {
@@ -180,12 +188,13 @@ public final class Absences {
     }
 
     private void weigh(long nowNs) {
-        Map<String, Long> agreed = new LinkedHashMap<>();
-        beats.forEach((server, beat) -> {
-            if (fed && nowNs - beat.sentNs() > RollCall.ABSENT_AFTER_NS + beat.lagNs()) {
-                agreed.put(server, beat.sentNs() - beat.lagNs() - beat.holdNs());
+        Map<String, Long> agreed = null;
+        for (Call call : calls.values()) {
+            if (nowNs - call.heardNs < 2 * RollCall.INTERVAL_NS && !call.owedSinceNs.containsKey(self)) {
+                agreed = agreed == null ? new LinkedHashMap<>(call.owedSinceNs) : agreed;
+                agreed.keySet().retainAll(call.owedSinceNs.keySet());
             }
-        });
+        }
         if (agreed != null) {
             agreed.forEach((server, owedSinceNs) -> {
                 Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs, sessionsWith(server)));

@@ -108,8 +108,7 @@ public final class VoiceServer implements Machine {
             step(nowNs);
         }
         absences.onTick(nowNs);
-        long dueNs =
-                Math.min(Math.min(audiences.onTick(nowNs), absences.dueNs()), Math.min(roster.onTick(), mesh.onTick()));
+        long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
         boolean hasMore = fanOut.sendSlice(seats.count(Seat.State.SEATED));
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
         return hasMore ? nowNs : seats.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
