@@ -33,6 +33,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Placement: random by free seats, over as many servers as the room needs](placement.md)
 - [A standby is a reservation](reserve.md)
 - [Who notices that a voice server is gone](failover.md)
+- [A failover that does not wait for the listener](roll-call.md)
 - [Repeating frames against resending them](last-mile-loss.md)
 - [When asking for help is the overload](overload-at-the-last-hop.md)
 - [A full network must empty again](a-full-network.md)
