@@ -200,7 +200,8 @@ final class Broadcast {
     /** The same for a listener who asks for cover. If its mark is no longer kept, most that is would come too late. */
     int cover(RemoteSeat seat, Mark after, long nowNs) {
         backlog.expire(nowNs);
-        boolean isKept = backlog.after(after) > backlog.start() || !backlog.before(backlog.start()).equals(Mark.NONE);
+        boolean isKept = backlog.after(after) > backlog.start()
+                || !backlog.before(backlog.start()).equals(Mark.NONE);
         return isKept
                 ? catchUp(seat, after, Mark.LAST, nowNs)
                 : sendTo(seat, Math.max(backlog.start(), backlog.end() - 1), backlog.end(), false, nowNs);

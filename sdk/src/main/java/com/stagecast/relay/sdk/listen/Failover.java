@@ -22,7 +22,7 @@ final class Failover {
     /** A server that only stalled is back by then, and nobody has moved for it. */
     static final long TRIAL_NS = 250 * Timing.MS;
 
-    /** A trial is this much slower while the server still plays now and then, and again while the standby is poor. */
+    /** A trial is this much slower while the server still plays now and then, or while the standby is poor. */
     private static final int DOUBTFUL = 3;
 
     private static final long COVER_NS = Request.COVER_MS * Timing.MS;
@@ -100,12 +100,9 @@ final class Failover {
      * @return when to call again at the latest
      */
     long step(Grade server, Grade cover, boolean leaving, Standby standby, Mark played, long nowNs) {
-        leadNs = Math.max(
-                0,
-                leadNs
-                        + verdict
-                                * (nowNs - lookedNs)
-                                / (verdict > 0 && standby.isPoor() && !standby.isUnasked() ? DOUBTFUL : 1));
+        boolean poor = standby.isPoor() && !standby.isUnasked();
+        // Where both servers lose datagrams, a run of them says nothing about which is the better.
+        leadNs = poor && limps ? 0 : Math.max(0, leadNs + verdict * (nowNs - lookedNs) / (poor ? DOUBTFUL : 1));
         lookedNs = nowNs;
         limps |= state == State.COMPARING && server != Grade.FAILING && (verdict > 0 || server == Grade.FLAWED);
         long trialNs = leaving ? 0 : standby.trialNs() * (limps && !standby.isUnasked() ? DOUBTFUL : 1);

@@ -1,10 +1,10 @@
 package com.stagecast.relay.sdk.listen;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -27,7 +27,7 @@ public final class ListenerMachine implements Machine {
     private static final long RECONNECTING_AFTER_NS = 400 * Timing.MS;
 
     private static final long SEARCH_WITHOUT_STANDBY_NS = 250 * Timing.MS;
-    private static final long SEARCH_DESPITE_STANDBY_NS = 300 * Timing.MS;
+    private static final long SEARCH_DESPITE_STANDBY_NS = 200 * Timing.MS;
 
     /** A cell that answers but delivers nothing is left after this and up to a second more, which scatters its crowd. */
     private static final long LEAVE_CELL_AFTER_NS = 1500 * Timing.MS;
@@ -331,7 +331,11 @@ public final class ListenerMachine implements Machine {
         boolean hears = hears(server, nowNs) || hears(standby, nowNs);
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
         Line inHand = server == null ? standby : answers(server, nowNs) ? server : null;
-        search.pursue(goal(moving, nowNs), inHand == null ? null : inHand.address, nowNs);
+        Search.Goal goal = goal(moving, nowNs);
+        if (goal != Search.Goal.NONE) {
+            search.distrust(lines.addresses());
+        }
+        search.pursue(goal, inHand == null ? null : inHand.address, nowNs);
         nextNs = Math.min(nextNs, search.onTick(nowNs));
         if (hears) {
             search.onSound();
@@ -393,8 +397,9 @@ public final class ListenerMachine implements Machine {
         long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs;
         boolean serverAnswers = server != null && silentSinceNs != 0 && server.heardNs() > silentSinceNs;
         // A server that is heard but late may be the only one of its cell that is.
-        boolean cellAnswers =
-                answers(standby, nowNs) || (serverAnswers && answers(server, nowNs) && !gate.jam.isOn(nowNs));
+        boolean cellAnswers = server == null
+                ? answers(standby, nowNs)
+                : serverAnswers && answers(server, nowNs) && (answers(standby, nowNs) || !gate.jam.isOn(nowNs));
         if (seating == null) {
             return Search.Goal.ANY_SERVER;
         } else if (moving && leavingCell && server != null) {

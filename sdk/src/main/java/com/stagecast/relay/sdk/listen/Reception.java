@@ -176,7 +176,8 @@ final class Reception {
             long wantedNs = unsteady || busy ? LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
             long leastNs = (head.lull() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
-            promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, LONGEST_DETOUR_NS - rttNs));
+            promisedByNs = nowNs
+                    + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, LONGEST_DETOUR_NS - rttNs));
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;
         }
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.sdk.listen;
 
-import java.util.Comparator;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
@@ -17,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.Locator;
 import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -231,7 +231,10 @@ final class Search implements Locator.Events {
         jam.onAnswer(locator.answerNs(), nowNs);
         candidates = useless
                 ? List.of()
-                : servers.stream().filter(server -> !server.equals(skipped)).sorted(Comparator.comparing(failing::contains)).collect(Collectors.toList());
+                : servers.stream()
+                        .filter(server -> !server.equals(skipped))
+                        .sorted(Comparator.comparing(failing::contains))
+                        .collect(Collectors.toList());
         offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, nowNs - askedNs);
         dialNext(0);
     }
