@@ -40,6 +40,8 @@ The price is a jump in the sequence at a takeover, and a frame that both servers
 
 ## Measured
 
+These runs used a heartbeat between the two servers, which [the roll call has replaced](webrtc-packing.md#the-roll-call).
+
 Chromium 156, speech from ffmpeg by WHIP, nine JVMs and the browser on four cores of a shared machine, `kill -9` of the
 player's server, concealment over the next 10 s (`KILL_AFTER_MS=45000 ./stagecast test browser` repeats it):
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Player implements Session, Connection.Events {
     /**
      * A browser stops checking other paths once one answers. So ours answers only when the standby has been checked
-     * too, or after this long, for clients that try just the first address.
+     * too, or this long after its first check, for clients that try just the first address.
      */
     private static final long WAIT_FOR_STANDBY_NS = 400 * Timing.MS;
 
@@ -38,6 +38,7 @@ final class Player implements Session, Connection.Events {
     private @Nullable Keyed keyed;
     private @Nullable Long standbyClaim;
     private boolean standbyHasKeys;
+    private boolean hasChecked;
     private boolean mustMove;
     private boolean ended;
 
@@ -67,7 +68,6 @@ final class Player implements Session, Connection.Events {
             connection.ice().credentials().write(expect);
             playback.outbox.send(standby.name(), id(), Message.EXPECT, expect);
             connection.ice().hold();
-            playback.timers.after(WAIT_FOR_STANDBY_NS, connection.ice()::release);
         }
         List<Address> servers = standby == null ? List.of(self) : List.of(self, standby.address());
         client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
@@ -88,6 +88,14 @@ final class Player implements Session, Connection.Events {
 
     void onStandbyHasKeys() {
         standbyHasKeys = true;
+    }
+
+    @Override
+    public void onCheck() {
+        if (!hasChecked) {
+            hasChecked = true;
+            playback.timers.after(WAIT_FOR_STANDBY_NS, connection.ice()::release);
+        }
     }
 
     @Override

@@ -56,7 +56,7 @@ final class Show implements Client {
 
     BooleanSupplier losesAudio = () -> false;
     private final String offerLines;
-    private String answer;
+    String answer;
 
     /** Times are the world's, and the capture is the first frame's. The speakers are their initials. */
     record Packet(

@@ -126,6 +126,33 @@ class WhepFailoverTest {
     }
 
     @Test
+    void aPlayerThatIsSlowToTakeTheAnswerIsStillMadeToWaitForItsStandby() throws Exception {
+        Show show = new Show(6);
+        show.call("latecomer", 7);
+        show.run(700);
+        SimProcess slow = show.cluster.client();
+        List<Address> heard = new ArrayList<>();
+        slow.run(new Machine() {
+            @Override
+            public void onDatagram(Address from, Reader datagram) {
+                heard.add(from);
+            }
+
+            @Override
+            public long onTick() {
+                return Long.MAX_VALUE;
+            }
+        });
+        Writer check = new WhepPlayer(slow, new DtlsIdentity(), 7, show.answer, (_, _, _, _, _) -> {}).check();
+        slow.send(Show.portOf(show.owner), check.array(), check.length());
+        show.run(300);
+        assertThat(heard).isEmpty();
+
+        show.run(200);
+        assertThat(heard).contains(Show.portOf(show.owner));
+    }
+
+    @Test
     void aPlayerThatWasGivenADeadStandbyIsAskedToConnectAgain() throws Exception {
         Show show = new Show(6);
         show.edges.kill(show.standby);
