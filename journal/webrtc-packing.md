@@ -52,3 +52,13 @@ Synthesized speech from ffmpeg, and from Chromium with DTX, to stock players on 
 | A drain to a standby that packs 3; a kill | 0; 52 ms | 0; 125 ms |
 
 Its loudness followed the right speech with a correlation of 0.91 to 0.99 throughout, and the other with under 0.5. The last row came just after the loss, which had deepened both buffers, so it flatters the change of packing.
+
+| Firefox ESR 153, in a run of its own | 1 frame a packet | 3 frames |
+|---|---|---|
+| 6 s of speech | 0; 61 ms | 0; 66 ms |
+| A hand-off to the speaker with DTX, 15 s | 120; 50 ms | 107; 75 ms |
+| The hand-off back, 11 s | 63; 48 ms | 70; 63 ms |
+| 10% loss, repaired by copies, 12 s, in which about 1,200 ms were dropped | 159; 54 ms | 123; 102 ms |
+| A drain to a standby that packs 3; a kill | 0; 50 ms | 0; 130 ms |
+
+Its correlation was 0.89 to 0.98. It played on after both takeovers, and reported `disconnected`, [as it did before](webrtc-failover.md#measured).
