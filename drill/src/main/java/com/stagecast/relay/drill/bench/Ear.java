@@ -32,7 +32,7 @@ final class Ear implements ListenerEvents {
         check(ByteBuffer.wrap(frame.payload()));
     }
 
-    /** A browser is seated on the server that it calls, whereas the SDK says where it was seated. */
+    /** A peer's listener is seated on the server that it calls, whereas the SDK says where it was seated. */
     void onCalling(boolean measuredServer) {
         onMeasuredServer = measuredServer;
     }

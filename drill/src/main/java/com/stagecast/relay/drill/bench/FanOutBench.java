@@ -156,8 +156,9 @@ final class FanOutBench {
         if (trial.client() == Trial.Client.WHEP) {
             return perSecond("whep_deliveries_total", before, after) / perSecond("whep_packets_total", before, after);
         }
-        if (trial.client() != Trial.Client.SDK) {
-            return 1;
+        if (trial.client() == Trial.Client.WEBSOCKET) {
+            return perSecond("socket_deliveries_total", before, after)
+                    / perSecond("socket_writes_total", before, after);
         }
         double frames =
                 trial.wave() > 0 ? perSecond("deliveries_total", before, after) : (double) played / trial.seconds();

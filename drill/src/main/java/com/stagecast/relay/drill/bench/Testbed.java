@@ -3,9 +3,11 @@ package com.stagecast.relay.drill.bench;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.isolation.Network;
+import com.stagecast.relay.drill.web.WebStack;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.Relay;
@@ -23,7 +25,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -109,15 +110,12 @@ final class Testbed implements AutoCloseable {
         return trial.client();
     }
 
-    List<Browsers> browsers() throws IOException {
-        List<Browsers> each = new ArrayList<>();
-        for (NodeConfig server : file.nodes(Role.VOICE)) {
-            each.add(new Browsers(
-                    server.url(NodeConfig.Service.EDGE),
-                    dir.authorityFile(),
-                    trial.loadCpus().count()));
-        }
-        return each;
+    WebStack web() throws IOException {
+        return new WebStack(dir.authorityFile(), trial.loadCpus().count(), true);
+    }
+
+    List<Node> servers() {
+        return file.nodes(Role.VOICE).stream().map(NodeConfig::node).toList();
     }
 
     Relay relay() {

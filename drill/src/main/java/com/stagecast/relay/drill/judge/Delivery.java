@@ -2,11 +2,16 @@ package com.stagecast.relay.drill.judge;
 
 import com.stagecast.relay.drill.programme.Script;
 import com.stagecast.relay.drill.record.CellTally;
+import com.stagecast.relay.drill.record.ClientTally;
 import com.stagecast.relay.drill.record.Histograms;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.config.Spelling;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
 
 /** Judges how much arrived, how soon, and at what cost. */
 final class Delivery {
@@ -26,11 +31,35 @@ final class Delivery {
         Delivery delivery = new Delivery(evidence);
         delivery.judgeTimes();
         delivery.judgeShares();
+        delivery.judgeClients();
         delivery.judgeCost();
     }
 
+    /** The figures of each kind of client, for the report's details. */
+    static Map<String, Double> byClient(Evidence evidence) {
+        Map<String, Double> figures = new LinkedHashMap<>();
+        evidence.tally.clients.forEach((client, heard) -> {
+            String kind = Spelling.of(client) + "_";
+            figures.put(kind + "listeners", (double) heard.listeners);
+            figures.put(kind + Key.GAP_MS.word(), heard.longestGapNs / 1e6);
+            if (heard.latency.getTotalCount() > 0) {
+                figures.put(kind + Key.LATENCY_P99_MS.word(), latencyMs(evidence, heard.latency, 99));
+                figures.put(kind + Key.DELIVERED.word(), delivered(heard));
+            }
+        });
+        return figures;
+    }
+
     static double latencyMs(Evidence evidence, CellTally cell, double percentile) {
-        return Histograms.millisAt(cell.latency, percentile) + evidence.clockErrorNs / 1e6;
+        return latencyMs(evidence, cell.latency, percentile);
+    }
+
+    private static double delivered(ClientTally heard) {
+        return (double) heard.latency.getTotalCount() / (heard.latency.getTotalCount() + heard.missed);
+    }
+
+    private static double latencyMs(Evidence evidence, Histogram latency, double percentile) {
+        return Histograms.millisAt(latency, percentile) + evidence.clockErrorNs / 1e6;
     }
 
     private void judgeTimes() {
@@ -61,6 +90,17 @@ final class Delivery {
         ratio(Key.DELIVERED_UNDER_OVERLOAD, tally.get(Sum.OVERLOAD_PLAYED), tally.get(Sum.OVERLOAD_OWED));
         long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
         ratio(Key.DELIVERED_OF_LINK_ALLOWS, tally.get(Sum.LOSSY_PLAYED), lossyOwed - tally.get(Sum.LOSSY_LOST_BY_LINK));
+    }
+
+    /** Each kind must keep the limits by itself. The other limits are on the worst listener anyway. */
+    private void judgeClients() {
+        tally.clients.forEach((client, heard) -> {
+            if (heard.latency.getTotalCount() > 0) {
+                String who = "the " + Spelling.of(client) + " listeners";
+                tally.measure(Key.LATENCY_P99_MS, latencyMs(evidence, heard.latency, 99), 0, who);
+                tally.measure(Key.DELIVERED, delivered(heard), 0, who);
+            }
+        });
     }
 
     private void judgeCost() {

@@ -106,6 +106,7 @@ public final class Judge {
         if (lossyOwed > 0) {
             details.put("delivered_on_lossy_links", (double) tally.get(Sum.LOSSY_PLAYED) / lossyOwed);
         }
+        details.putAll(Delivery.byClient(evidence));
         details.put("handoffs", (double) fencing.handoffs.size());
         if (!fencing.handoffs.isEmpty()) {
             details.put(

@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.scenario.Bursts;
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Link;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -46,6 +47,7 @@ final class Crew {
     void start(BiConsumer<Tally, Finding> done) {
         at(0, () -> {
             shard.startMeasuring();
+            takeLagNs();
             await(0, done);
         });
     }
@@ -75,7 +77,7 @@ final class Crew {
         at(endNs - 1, () -> {
             countHeads(period);
             tally.keyExchangeWaitNs = Math.max(tally.keyExchangeWaitNs, shard.takeKeyExchangeWaitNs());
-            long lagNs = shard.takeLagNs();
+            long lagNs = takeLagNs();
             tally.lagNs.put(period, lagNs);
             if (lagNs > lag.value()) {
                 lag = new Finding((double) lagNs, endNs, "a thread of simulated clients");
@@ -86,6 +88,12 @@ final class Crew {
                 finish(done);
             }
         });
+    }
+
+    /** WebSockets are read on threads of their own. */
+    private long takeLagNs() {
+        boolean hasSockets = stage.scenario.habits().clients().has(Client.WEBSOCKET);
+        return Math.max(shard.takeLagNs(), hasSockets ? stage.rig.web().takeLagNs() : 0);
     }
 
     private void countHeads(int period) {

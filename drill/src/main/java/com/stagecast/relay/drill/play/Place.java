@@ -4,6 +4,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Venue;
 import com.stagecast.relay.drill.rig.LinkModel;
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Curve;
 import com.stagecast.relay.drill.scenario.Episode;
 import com.stagecast.relay.drill.scenario.RoomGroup;
@@ -19,6 +20,7 @@ final class Place {
     final Crew crew;
     final int number;
     final RandomGenerator random;
+    final Client client;
     final LinkModel link;
     final @Nullable Audit audit;
 
@@ -37,7 +39,10 @@ final class Place {
         this.venue = venue;
         this.audit = audit;
         random = crew.stage.scenario.seeds().stream("listener", number);
-        link = Crew.draw(crew.stage.scenario.listenerLink(random), random);
+        client = crew.stage.scenario.habits().clients().draw(crew.stage.scenario.seeds().stream("client", number));
+        LinkModel drawn = Crew.draw(crew.stage.scenario.listenerLink(random), random);
+        // The rig cannot lose TCP's packets, nor tell which of RTP's a link has lost.
+        link = client == Client.SDK ? drawn : LinkModel.clean(drawn.rttNs());
         crew.places.add(this);
         token(participant(1), venue.rooms().getFirst()); // now, before anything is timed
         planFreeze(crew.stage.scenario.habits().stopReading());
@@ -178,7 +183,7 @@ final class Place {
     }
 
     private void planFreeze(Episode stopReading) {
-        if (random.nextDouble() < stopReading.share()) {
+        if (client == Client.SDK && random.nextDouble() < stopReading.share()) {
             long forNs = stopReading.forS().secondsAsNs(random);
             long atNs = (long) (random.nextDouble(0.2, 0.7) * (double) crew.stage.scenario.runNs());
             crew.at(atNs, () -> {

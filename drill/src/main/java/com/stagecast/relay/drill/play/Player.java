@@ -65,6 +65,12 @@ public final class Player {
 
     /** Returns when the run is over. {@code progress} is told, on this thread, of faults and of the audience's size. */
     public static HostRecord play(Scenario scenario, Rig rig, Consumer<String> progress) {
+        if (scenario.habits().clients().hasBrowsers()) {
+            if (!rig.isRealTime()) {
+                throw new IllegalArgumentException("listener_clients names browsers, which only a real drill can play");
+            }
+            rig.web(); // now, before anything is timed
+        }
         return new Player(scenario, rig, progress).run();
     }
 

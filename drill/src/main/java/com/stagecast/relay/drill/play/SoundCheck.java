@@ -81,7 +81,12 @@ final class SoundCheck {
                 0,
                 show.rooms().getFirst().talk(),
                 turns);
-        Habits habits = new Habits(Draw.ZERO, Draw.of(20), NOBODY, new Habits.Impatience(0, Draw.ZERO, 0));
+        Habits habits = new Habits(
+                Draw.ZERO,
+                Draw.of(20),
+                NOBODY,
+                new Habits.Impatience(0, Draw.ZERO, 0),
+                show.habits().clients());
         return new Scenario(
                 "",
                 room.id(),

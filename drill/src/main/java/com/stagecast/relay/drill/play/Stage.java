@@ -3,9 +3,11 @@ package com.stagecast.relay.drill.play;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
+import com.stagecast.relay.drill.record.Envelope;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Share;
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,6 +30,9 @@ final class Stage {
 
     final boolean isSoundCheck;
 
+    /** Whether each stamp travels in an {@link Envelope}. */
+    final boolean wrapsStamps;
+
     private final long leadNs;
 
     /** The scenario's second 0 is {@code leadNs} on the rig's clock. */
@@ -37,6 +42,7 @@ final class Stage {
         this.isSoundCheck = isSoundCheck;
         this.rig = rig;
         this.scenario = scenario;
+        wrapsStamps = scenario.habits().clients().has(Client.WHEP);
         programme = new Programme(scenario);
         cells = new CopyOnWriteArrayList<>(rig.nodes().stream()
                 .map(Node::cell)

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.play;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.drill.record.Envelope;
 import com.stagecast.relay.drill.record.Stamp;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.scenario.Talk;
@@ -118,14 +119,19 @@ final class Studio {
         for (Talker talker : talkers) {
             long under = talker.talksUnder(captureNs);
             if (under != 0 && isSpeech(talker)) {
-                int length = (int) talk.frameBytes().next(random);
+                int length = (int) talk.frameBytes().next(random) - (crew.stage.wrapsStamps ? Envelope.BYTES : 0);
                 boolean isOwed = owed && talker.equals(holder);
-                talker.send(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), under, captureNs);
+                talker.send(
+                        wrap(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), under), under, captureNs);
             } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
-                talker.send(Stamp.dtx(script, under, slot), under, captureNs);
+                talker.send(wrap(Stamp.dtx(script, under, slot), under), under, captureNs);
             }
         }
         crew.at(script.captureNs(++slot), nextSlot);
+    }
+
+    private byte[] wrap(byte[] stamp, long under) {
+        return crew.stage.wrapsStamps ? Envelope.wrap(under, stamp) : stamp;
     }
 
     private boolean isSpeech(Talker talker) {

@@ -2,8 +2,10 @@ package com.stagecast.relay.drill.play;
 
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.record.Ear;
+import com.stagecast.relay.drill.record.Envelope;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Device;
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Habits;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -11,8 +13,6 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
-import com.stagecast.relay.sdk.listen.ListenerMachine;
-import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Playout;
 import com.stagecast.relay.sdk.listen.Seating;
@@ -64,6 +64,9 @@ final class Visit implements ListenerEvents {
         answeredNs = startNs;
         troubled = place.link.loss() > 0;
         ear = new Ear(stage.programme, tally, room, place.number, !troubled, event, startNs);
+        if (stage.scenario.habits().clients().hasBrowsers()) {
+            ear.uses(place.client, place.link.rttNs() / 2);
+        }
         if (event >= 0 && stage.scenario.events().get(event).isOverload()) {
             ear.onOverload();
         }
@@ -76,7 +79,7 @@ final class Visit implements ListenerEvents {
         if (place.random.nextDouble() < habits.impatient().share()) {
             awaitPatiencesEnd(habits.impatient());
         }
-        if (habits.addressChangeEveryS().max() > 0) {
+        if (place.client == Client.SDK && habits.addressChangeEveryS().max() > 0) {
             planAddressChange(habits.addressChangeEveryS().secondsAsNs(place.random));
         }
     }
@@ -136,7 +139,7 @@ final class Visit implements ListenerEvents {
         checkAnswered(nowNs);
         judging = false;
         ear.close(nowNs);
-        if (phone != null && ear.hasHeard() && ear.isUndisturbed()) {
+        if (phone != null && place.client == Client.SDK && ear.hasHeard() && ear.isUndisturbed()) {
             tally.measure(Key.PLAYOUT_DELAY_MS, phone.playout.delayNs() / 1e6, nowNs, ear.who());
         }
     }
@@ -146,11 +149,13 @@ final class Visit implements ListenerEvents {
         if (judging && phone != null) {
             long nowNs = stage.fromRig(phone.device.drillNs());
             long concealedNs = phone.playout.concealedNs();
-            phone.playout.schedule(frame, phone.device.env().nowNs());
+            if (place.client == Client.SDK) { // a browser has a buffer of its own
+                phone.playout.schedule(frame, phone.device.env().nowNs());
+            }
             if (phone.playout.concealedNs() > concealedNs) {
                 ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
-            ear.onFrame(frame, nowNs);
+            ear.onFrame(stage.wrapsStamps ? Envelope.open(frame) : frame, nowNs);
         }
     }
 
@@ -194,7 +199,7 @@ final class Visit implements ListenerEvents {
     private void onTurnedAway(Cause cause, boolean ended, long nowNs) {
         if (seating != null) {
             // With no feed anywhere, a listener keeps its seat while other cells refuse it.
-            boolean hasServer = phone != null && phone.machine.stats().rttNs() > 0;
+            boolean hasServer = phone != null && phone.app.hasServer().getAsBoolean();
             if (!troubled && !evicted && (outage != Cause.NO_FEED || ended || !hasServer)) {
                 evicted = true;
                 tally.moved(ear.who(), nowNs, true);
@@ -282,20 +287,19 @@ final class Visit implements ListenerEvents {
         });
     }
 
-    /** One device, and the SDK that runs on it. */
+    /** One device, and the client that runs on it. */
     private final class Phone implements Device.Watcher {
         final Device device;
         final Playout playout = new Playout();
-        private final ListenerMachine machine;
+        final App app;
         private long addressLeftNs;
         private boolean counted;
 
         Phone() {
             device = place.crew.open(place.link, place.random, this);
             String token = place.token(participant, room);
-            ListenerOptions options = ListenerOptions.DEFAULT.preferring(preferredCell);
-            machine = new ListenerMachine(device.env(), stage.rig.relay(), token, options, Visit.this);
-            device.run(machine);
+            app = App.of(place, device, this, token, preferredCell, Visit.this);
+            device.run(app.machine());
         }
 
         void changeAddress() {
@@ -305,9 +309,7 @@ final class Visit implements ListenerEvents {
 
         void close(boolean goodbye) {
             addressLeftNs = stage.nowNs();
-            if (goodbye) {
-                machine.leave();
-            }
+            app.quit().accept(goodbye);
             device.close();
         }
 

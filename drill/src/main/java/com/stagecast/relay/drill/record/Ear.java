@@ -4,10 +4,12 @@ import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
 import com.stagecast.relay.drill.record.Tally.Sum;
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges one listener's stay in one room as it happens, in constant space, from the drill's stamps and the drill's
@@ -34,6 +36,8 @@ public final class Ear {
 
     private Who who;
     private CellTally cell;
+    private @Nullable ClientTally kind;
+    private long sinceServerNs;
     private long seatedNs = Long.MAX_VALUE;
     private long onServerSinceNs;
 
@@ -70,6 +74,15 @@ public final class Ear {
         cell = tally.cell("");
         lastWho = who;
         lastCell = cell;
+    }
+
+    /**
+     * Also counts it with its kind of client. A WHEP player has no clock to drop a frame by, so age and fencing are
+     * promised to it only as a frame leaves its server, which is a one-way trip earlier.
+     */
+    public void uses(Client client, long oneWayNs) {
+        kind = tally.client(client);
+        sinceServerNs = client == Client.WHEP ? oneWayNs : 0;
     }
 
     public OwnLink link() {
@@ -127,7 +140,7 @@ public final class Ear {
     public void onFrame(Frame frame, long nowNs) {
         int period = programme.periodAt(nowNs);
         cell.period(period).frames++;
-        int slot = check.check(frame, nowNs, who);
+        int slot = check.check(frame, nowNs - sinceServerNs, who);
         if (slot == FrameCheck.REJECTED || frame.payload().length == Stamp.DTX_BYTES) {
             return;
         }
@@ -139,6 +152,9 @@ public final class Ear {
         if (!hasHeard()) {
             firstCaptureNs = script.captureNs(slot);
             endFirstWait(nowNs, true);
+            if (kind != null) {
+                kind.listeners++;
+            }
         } else if (owed > lastOwed) {
             closeGap(slot, owed - lastOwed, isOwed, period, nowNs);
         }
@@ -273,6 +289,9 @@ public final class Ear {
         Period ending = lastCell.period(period);
         Situation situation = situation(nowNs);
         long gapNs = asHeardNs - ownNs;
+        if (kind != null) {
+            kind.longestGapNs = Math.max(kind.longestGapNs, gapNs);
+        }
         if (ending.isLongest(gapNs, situation, cleanLink)) {
             ending.add(new Period.Gap(
                     gapNs, ownNs, script.captureNs(lastSlot), lastPlayedNs, nowNs, lastWho, situation, cleanLink));
@@ -296,6 +315,9 @@ public final class Ear {
         if (cleanLink) {
             lastCell.missed += frames - inFaults;
             ending.missedInFaults += inFaults;
+            if (kind != null) {
+                kind.missed += frames - inFaults;
+            }
         }
     }
 
@@ -311,6 +333,9 @@ public final class Ear {
             cell.period(period).latency.recordValue(latencyNs);
             if (calm) {
                 cell.latency.recordValue(latencyNs);
+            }
+            if (calm && kind != null) {
+                kind.latency.recordValue(latencyNs);
             }
         }
     }

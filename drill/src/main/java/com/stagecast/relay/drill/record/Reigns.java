@@ -71,7 +71,9 @@ public final class Reigns {
 
     void onPlayed(Frame frame, long nowNs, int listener) {
         grants.onPlayed(frame.grant(), nowNs, listener);
-        (frame.lane() == Lane.A ? laneA : laneB).onPlayed(frame.brokerEpoch(), nowNs, listener);
+        if (frame.brokerEpoch() > 0) { // browsers are not told
+            (frame.lane() == Lane.A ? laneA : laneB).onPlayed(frame.brokerEpoch(), nowNs, listener);
+        }
     }
 
     void onCellHeld(String cell, Span span) {

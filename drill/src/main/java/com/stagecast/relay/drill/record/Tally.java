@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.record;
 
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Key;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -20,6 +21,10 @@ public final class Tally {
     public final Map<Key, List<Finding>> examples = new EnumMap<>(Key.class);
     public final Map<Key, Finding> worst = new EnumMap<>(Key.class);
     public final SortedMap<String, CellTally> cells = new TreeMap<>();
+
+    /** Only in a drill with browsers. */
+    public final Map<Client, ClientTally> clients = new EnumMap<>(Client.class);
+
     public final SortedMap<Integer, Reigns> reignsByRoom = new TreeMap<>();
 
     /** The worst values in each fault, by its place in the scenario. */
@@ -138,6 +143,7 @@ public final class Tally {
         other.examples.forEach((key, findings) -> findings.forEach(finding -> addExample(key, finding)));
         other.worst.forEach((key, finding) -> measure(key, finding.value(), finding.atNs(), finding.what()));
         other.cells.forEach((name, cell) -> cell(name).add(cell));
+        other.clients.forEach((client, tally) -> client(client).add(tally));
         other.reignsByRoom.forEach((room, reigns) -> reigns(room).add(reigns));
         other.byFault.forEach((fault, tally) -> ofFault(fault).add(tally));
         other.waits.all().forEach(waits::add);
@@ -153,6 +159,10 @@ public final class Tally {
 
     public CellTally cell(String name) {
         return cells.computeIfAbsent(name, _ -> new CellTally());
+    }
+
+    ClientTally client(Client client) {
+        return clients.computeIfAbsent(client, _ -> new ClientTally());
     }
 
     Tally ofFault(int fault) {

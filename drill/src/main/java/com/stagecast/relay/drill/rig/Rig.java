@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.fault.Audience;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.drill.web.WebStack;
 import com.stagecast.relay.sdk.Relay;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,11 @@ public interface Rig extends Timer, AutoCloseable {
 
     /** A token that the cluster accepts for a day. Any thread. */
     String token(String participant, String room, Claims.Access access);
+
+    /** What simulated browsers connect with. Only a rig in real time has it. Any thread. */
+    default WebStack web() {
+        throw new UnsupportedOperationException("this rig has no browsers");
+    }
 
     Admin admin();
 

@@ -8,8 +8,10 @@ import com.stagecast.relay.server.config.Table;
  * @param clockOffsetMs how wrong each client's wall clock is
  * @param addressChangeEveryS the mean time between changes of a client's address; zero for never
  * @param stopReading who freezes, once
+ * @param clients what listeners listen with
  */
-public record Habits(Draw clockOffsetMs, Draw addressChangeEveryS, Episode stopReading, Impatience impatient) {
+public record Habits(
+        Draw clockOffsetMs, Draw addressChangeEveryS, Episode stopReading, Impatience impatient, Client.Mix clients) {
     /** A share of listeners gives up on a slow join: {@code abandon} of those quit, and the rest start again. */
     public record Impatience(double share, Draw restartAfterMs, double abandon) {
         static Impatience read(Table in) {
@@ -28,6 +30,7 @@ public record Habits(Draw clockOffsetMs, Draw addressChangeEveryS, Episode stopR
                 Draw.read(in, "client_clock_offset_ms", Draw.ZERO, -1e12, 1e12),
                 Draw.read(in, "address_change_every_s", Draw.ZERO, 0.1, Table.MAX),
                 in.table("stop_reading", Episode::read),
-                in.table("impatient", Impatience::read));
+                in.table("impatient", Impatience::read),
+                Client.Mix.read(in));
     }
 }

@@ -79,14 +79,7 @@ public record Scenario(
 
     /** Draws a listener's link. */
     public Link listenerLink(RandomGenerator random) {
-        double left = random.nextDouble();
-        for (LinkShare each : listenerLinks) {
-            left -= each.share;
-            if (left < 0) {
-                return each.link;
-            }
-        }
-        return listenerLinks.getLast().link;
+        return Shares.draw(listenerLinks, LinkShare::share, random).link;
     }
 
     private static Scenario parse(String toml, @Nullable Long seed) {
@@ -150,10 +143,7 @@ public record Scenario(
                 table -> table.keys().stream()
                         .map(name -> new LinkShare(named(table, name, name, "link", links), table.share(name)))
                         .toList());
-        double total = shares.stream().mapToDouble(LinkShare::share).sum();
-        if (!shares.isEmpty() && Math.abs(total - 1) > 0.011) {
-            throw in.bad("listener_links", "has shares that add up to " + (float) total + ", not 1");
-        }
+        Shares.check(in, "listener_links", shares.stream().map(LinkShare::share).toList());
         return shares.isEmpty() ? List.of(new LinkShare(Link.PERFECT, 1)) : shares;
     }
 

@@ -54,6 +54,14 @@ class ScenarioTest {
     }
 
     @Test
+    void refusesAMixOfClientsThatIsUnknownOrDoesNotAddUp() {
+        assertThatThrownBy(() -> Scenario.parse("listener_clients = { flash = 1 }\n" + LEAST))
+                .hasMessageContaining("must be one of sdk, whep, websocket");
+        assertThatThrownBy(() -> Scenario.parse("listener_clients = { sdk = 0.5, whep = 0.2 }\n" + LEAST))
+                .hasMessageContaining("listener_clients has shares that add up to 0.7");
+    }
+
+    @Test
     void readsEveryShippedScenarioAlsoAsWindowsSavesIt() throws IOException {
         for (Path file : shipped()) {
             Scenario scenario = Scenario.read(file);

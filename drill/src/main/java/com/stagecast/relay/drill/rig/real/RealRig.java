@@ -11,17 +11,21 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Readiness;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.web.WebStack;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the rigs with real processes, sockets and disks have in common. */
 public abstract class RealRig extends ClusterRig {
@@ -30,6 +34,8 @@ public abstract class RealRig extends ClusterRig {
     private final ApiClient api;
     private final Minter minter;
     private final Relay relay;
+    private final Path authority;
+    private @Nullable WebStack web;
     private final List<SwarmShard> shards = new ArrayList<>();
 
     /** The parts that a rig needs before it can be built. */
@@ -44,6 +50,7 @@ public abstract class RealRig extends ClusterRig {
         fleet = parts.fleet;
         minter = tokens;
         api = client;
+        authority = parts.dir.authorityFile();
         relay = new Relay(
                 parts.layout.doors(),
                 new Trust(RelayUrl.parse(parts.dir.relayUrl()).clusterKey()));
@@ -80,6 +87,16 @@ public abstract class RealRig extends ClusterRig {
     }
 
     @Override
+    public final synchronized WebStack web() {
+        try {
+            web = web == null ? new WebStack(authority, Math.max(1, shards.size() - 1), false) : web;
+            return web;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
     public final String token(String participant, String room, Claims.Access access) {
         return mint(minter, participant, room, access);
     }
@@ -100,8 +117,15 @@ public abstract class RealRig extends ClusterRig {
     @Override
     public final void close() {
         shards.forEach(SwarmShard::close);
+        closeWeb();
         api.close();
         fleet.close();
+    }
+
+    private synchronized void closeWeb() {
+        if (web != null) {
+            web.close();
+        }
     }
 
     static String mint(Minter minter, String participant, String room, Claims.Access access) {

@@ -1,0 +1,172 @@
+package com.stagecast.relay.drill.web;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.Cause;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One WebSocket of a simulated browser, with the server's clock. It is used, and calls back, on the listener's thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failure closes the channel, which is reported
+final class SocketLine {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Two clocks drift apart by at most one part in this many. */
+    private static final int DRIFT = 1000;
+
+    /** When its last status came, or it was opened. */
+    long statusNs;
+
+    /** When audio or a beacon last came. */
+    long heardNs;
+
+    private final Env env;
+    private final WebListener.Setting setting;
+    private final Events events;
+    private final Channel channel;
+    private long localMinusServerNs = Long.MIN_VALUE / 4;
+    private boolean closed;
+
+    interface Events {
+        void onAudio(SocketLine from, ByteBuffer message);
+
+        void onText(SocketLine from, JsonNode message);
+
+        void onEnded(SocketLine from, Cause cause, long retryNs);
+    }
+
+    SocketLine(Env env, WebListener.Setting setting, URI server, String path, String credential, Events events) {
+        this.env = env;
+        this.setting = setting;
+        this.events = events;
+        statusNs = env.nowNs();
+        ChannelFuture opening = setting.stack().openSocket(server, path, new Inbound(credential));
+        channel = opening.channel();
+        channel.closeFuture().addListener(_ -> delayed(channel, () -> env.post(() -> end(Cause.SERVER_LOST, 0))));
+    }
+
+    /** The most that can have passed since the server's clock read this. */
+    long ageNs(long serverNs) {
+        return env.nowNs() - (serverNs + localMinusServerNs - (env.nowNs() - statusNs) / DRIFT);
+    }
+
+    void say(String text) {
+        delayed(channel, () -> channel.writeAndFlush(new TextWebSocketFrame(text)));
+    }
+
+    /** Without a goodbye, the server has to notice the silence. */
+    void close(boolean goodbye) {
+        closed = true;
+        if (goodbye) {
+            channel.close();
+        }
+    }
+
+    void end(Cause cause, long retryNs) {
+        if (!closed) {
+            close(true);
+            events.onEnded(this, cause, retryNs);
+        }
+    }
+
+    private void delayed(Channel on, Runnable task) {
+        if (setting.delayNs() == 0) {
+            task.run();
+        } else if (!on.eventLoop().isShuttingDown()) {
+            on.eventLoop().schedule(task, setting.delayNs(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void onRead(List<Object> messages) {
+        if (!closed && messages.stream().anyMatch(byte[].class::isInstance)) {
+            setting.onPacket().run();
+        }
+        for (Object message : messages) {
+            if (!closed && message instanceof byte[] audio) {
+                heardNs = env.nowNs();
+                events.onAudio(this, ByteBuffer.wrap(audio));
+            } else if (!closed && message instanceof JsonNode text) {
+                onText(text);
+            }
+        }
+    }
+
+    private void onText(JsonNode message) {
+        switch (message.path("type").asText()) {
+            case "beacon" -> heardNs = env.nowNs();
+            case "end" ->
+                end(
+                        WebListener.causeOf(message.path("reason").asText()),
+                        message.path("retryMs").asLong() * Timing.MS);
+            case "status" -> {
+                long nowNs = env.nowNs();
+                long askedNs = message.path("asked").asLong();
+                long provedNs = askedNs - (long) (message.path("heardMs").asDouble() * Timing.MS);
+                localMinusServerNs =
+                        Math.max(localMinusServerNs - (nowNs - statusNs) / DRIFT, provedNs - (nowNs - askedNs) / DRIFT);
+                statusNs = nowNs;
+                ask();
+                events.onText(this, message);
+            }
+            default -> events.onText(this, message);
+        }
+    }
+
+    private void ask() {
+        say(Long.toString(env.nowNs()));
+    }
+
+    /** On the socket's thread. It passes on all that one read brought together. */
+    private final class Inbound extends SimpleChannelInboundHandler<WebSocketFrame> {
+        private final String credential;
+        private List<Object> read = new ArrayList<>();
+
+        Inbound(String credential) {
+            this.credential = credential;
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+                env.post(() -> {
+                    say(credential);
+                    ask();
+                });
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame message) throws IOException {
+            byte[] bytes = ByteBufUtil.getBytes(message.content());
+            read.add(message instanceof TextWebSocketFrame ? JSON.readTree(bytes) : bytes);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (!read.isEmpty()) {
+                List<Object> messages = read;
+                read = new ArrayList<>();
+                delayed(context.channel(), () -> env.post(() -> onRead(messages)));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable broken) {
+            context.close();
+        }
+    }
+}
