@@ -19,6 +19,11 @@ export class ClockBound {
     this.askedUs = askedUs;
   }
 
+  /** The most that the server's clock can read at this time. */
+  serverUs(localUs: number): number {
+    return Math.floor(localUs - this.at(localUs));
+  }
+
   /** Infinite until the first answer. */
   ageMs(captureUs: number, localUs: number): number {
     return (localUs - captureUs - this.at(localUs)) / 1000;

@@ -1,7 +1,7 @@
 /** The layouts of docs/protocol-listen.md. */
 import { createDecipheriv, createHash } from "node:crypto";
 import { readCertificate, type Share, verify } from "./crypto.js";
-import { readFrame } from "./frame.js";
+import { readFrames } from "./frame.js";
 import { sipHash } from "./siphash.js";
 import { Malformed, Reader, Writer } from "./wire.js";
 
@@ -33,7 +33,7 @@ export function writePing(
   avoid: string,
   strainMs?: number,
 ): Buffer {
-  const ping = new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).bool(false).text(other).text(avoid);
+  const ping = new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).u8(0).text(other).text(avoid);
   return (strainMs === undefined ? ping : ping.varint(strainMs)).done();
 }
 
@@ -91,21 +91,27 @@ export function readReceipt(bytes: Buffer, participant: string, clusterKey: Buff
 }
 export type Receipt = ReturnType<typeof readReceipt>;
 
-/** Opens an `AUDIO` datagram whose type and session have been read. */
-export function openAudio(datagram: Reader, { roomKey, tagKey }: Pick<Welcome, "roomKey" | "tagKey">) {
+/** Opens an `AUDIO` datagram whose first two bytes have been read, when the server's clock reads at most `serverUs`. */
+export function openAudio(
+  datagram: Reader,
+  { roomKey, tagKey }: Pick<Welcome, "roomKey" | "tagKey">,
+  serverUs: number,
+) {
   const tag = datagram.u64();
-  const digest = createHash("sha256").update(datagram.buffer.subarray(datagram.at)).digest();
+  const latestUs = BigInt(serverUs + 1_000_000);
+  const stampUs = latestUs - BigInt.asUintN(24, latestUs - BigInt(datagram.raw(3).readUIntBE(0, 3)));
+  const stamp = new Writer().u64(BigInt.asUintN(64, stampUs)).done();
+  const encrypted = datagram.raw(datagram.left);
+  const digest = createHash("sha256").update(stamp).update(encrypted).digest();
   if (sipHash(tagKey, digest) !== tag) throw new Malformed("a bad tag");
   // OpenSSL takes the block counter and the nonce as one value.
-  const cipher = createDecipheriv("chacha20", roomKey, Buffer.concat([Buffer.alloc(8), datagram.raw(8)]));
-  const body = new Reader(cipher.update(datagram.raw(datagram.left)));
+  const cipher = createDecipheriv("chacha20", roomKey, Buffer.concat([Buffer.alloc(8), stamp]));
+  const body = new Reader(cipher.update(encrypted));
   const head = {
     fed: (body.u8() & FEED_ALIVE) !== 0,
     nextMs: body.varint(),
     holdMs: body.varint(),
     previous: readMark(body),
   };
-  const frames = [];
-  while (body.left > 0) frames.push(readFrame(body));
-  return { head, frames };
+  return { head, frames: readFrames(body, Number(stampUs), head.previous) };
 }

@@ -1,9 +1,9 @@
 import { createSocket } from "node:dgram";
-import { type Address, Malformed, Reader } from "./wire.js";
+import { type Address, Malformed, Reader, Type } from "./wire.js";
 
 export type Handler = (type: number, datagram: Reader) => void;
 
-/** One client's IPv4 socket. It hands each datagram to whoever expects its `u64`. */
+/** One client's IPv4 socket. It hands each datagram to whoever expects its `u64`, or for audio the low byte of that. */
 export class Network {
   malformed = 0;
   sendErrors = 0;
@@ -14,15 +14,27 @@ export class Network {
   constructor() {
     this.socket.on("error", () => this.sendErrors++);
     this.socket.on("message", (bytes) => {
-      try {
-        const datagram = new Reader(bytes);
-        const type = datagram.u8();
-        this.handlers.get(datagram.u64())?.(type, datagram);
-      } catch (error) {
-        if (!(error instanceof Malformed)) throw error;
-        this.malformed++;
+      if (bytes[0] === Type.AUDIO) {
+        for (const [id, handler] of [...this.handlers]) {
+          if (Number(id & 0xffn) === bytes[1])
+            this.parse(bytes, (datagram) => handler(datagram.raw(2).readUInt8(), datagram));
+        }
+      } else {
+        this.parse(bytes, (datagram) => {
+          const type = datagram.u8();
+          this.handlers.get(datagram.u64())?.(type, datagram);
+        });
       }
     });
+  }
+
+  private parse(bytes: Buffer, read: (datagram: Reader) => void): void {
+    try {
+      read(new Reader(bytes));
+    } catch (error) {
+      if (!(error instanceof Malformed)) throw error;
+      this.malformed++;
+    }
   }
 
   expect(id: bigint, handler: Handler): void {

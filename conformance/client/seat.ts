@@ -117,7 +117,7 @@ export class Seat {
 
   private hear(datagram: Reader): void {
     if (!this.welcome) return;
-    const { head, frames } = openAudio(datagram, this.welcome);
+    const { head, frames } = openAudio(datagram, this.welcome, this.clock.serverUs(nowUs()));
     if (head.fed) {
       this.fedMs = nowMs();
       this.nextMs = head.nextMs;

@@ -130,10 +130,8 @@ async function record(cluster: Cluster) {
   const standby = await dial(present(pong.standby ?? welcome.standby).address, clusterKey, behind, joined.ticket);
   await standby.hear(Reply.WELCOME);
   const hearAudio = async (frames: number) => {
-    const read = (each: Buffer) => openAudio(past(9, each), welcome);
-    const datagram = await take(
-      (each) => isFor(Type.AUDIO, fan.vector.session, each) && read(each).frames.length === frames,
-    );
+    const read = (each: Buffer) => openAudio(past(2, each), welcome, pong.serverUs + nowUs() - pong.askedUs);
+    const datagram = await take((each) => each[0] === Type.AUDIO && read(each).frames.length === frames);
     return { datagram, meaning: read(datagram) };
   };
   const audio = [await hearAudio(0)];

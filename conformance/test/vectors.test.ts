@@ -69,7 +69,8 @@ test("a listener's messages mean what was recorded", () => {
   same(readReceipt(receipt, listener.participant, clusterKey), listener.receipt);
   same(writePing(listener.pong.askedUs, true, "", ""), sent[0].message);
   same(readPong(message(received[1].message)), listener.pong);
-  for (const audio of listener.audio) same(openAudio(datagram(audio.datagram), audioKeys), audio.meaning);
+  for (const audio of listener.audio)
+    same(openAudio(after(2, audio.datagram), audioKeys, listener.pong.serverUs + 5e6), audio.meaning);
 });
 
 test("a speaker's messages mean what was recorded", () => {
@@ -82,10 +83,10 @@ test("a speaker's messages mean what was recorded", () => {
 
 test("audio with any byte changed is refused", () => {
   const original = listener.audio[1].datagram;
-  for (let at = 9; at < original.length / 2; at++) {
-    const reader = datagram(original);
+  for (let at = 2; at < original.length / 2; at++) {
+    const reader = after(2, original);
     reader.buffer.writeUInt8(reader.buffer.readUInt8(at) ^ 1, at);
-    assert.throws(() => openAudio(reader, audioKeys), Malformed);
+    assert.throws(() => openAudio(reader, audioKeys, listener.pong.serverUs + 5e6), Malformed);
   }
 });
 

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** Measures one real voice server behind real brokers and bridges, with every listener checked. */
 final class FanOutBench {
     /** A server that falls behind packs more than it was told to, and has then not held at that bundle. */
+    private static final int UDP_AND_IP_BYTES = 28;
+
     private static final double MOST_EXTRA_FRAMES = 1.02;
 
     static final int SEATED_PER_SECOND = 500;
@@ -144,11 +146,19 @@ final class FanOutBench {
                         spent.bridgeNs() / 1e3 / (frames * trial.rooms()))
                 + String.format(
                         Locale.ROOT,
-                        "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f%n",
+                        "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f bytes_per_frame=%.1f%n",
                         heard.holds(delivered) && bundledAsAsked && served >= Crowd.HELD_SHARE * trial.listeners(),
                         heard.p99Ms(),
                         bundle,
-                        spent.serverNs() / 1e3 / deliveries);
+                        spent.serverNs() / 1e3 / deliveries,
+                        bytesPerDatagram(before, after) / bundle);
+    }
+
+    /** Of audio over IPv4, with the beacons' bytes shared out. Not a number for browsers. */
+    private static double bytesPerDatagram(Scrape before, Scrape after) {
+        double datagrams = perSecond("audio_datagrams_total", before, after);
+        double headers = UDP_AND_IP_BYTES * (datagrams + perSecond("beacons_total", before, after));
+        return (perSecond("audio_bytes_total", before, after) + headers) / datagrams;
     }
 
     /** Played frames leave out repeats, but also a wave's listeners, so then the server's own count must do. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
@@ -26,8 +27,6 @@ final class Broadcast {
     private static final long LULL_AFTER_NS = 100 * Timing.MS;
 
     private static final long LULL_BEACON_NS = 160 * Timing.MS;
-    private static final int REPEATED_FRAMES = 6;
-    private static final int FRAME_HEADER_BYTES = 32;
 
     final Backlog backlog = new Backlog();
     final byte[] roomKey;
@@ -63,7 +62,7 @@ final class Broadcast {
      *
      * @param behind the server whose absence is to start it, or empty if it is to play now
      */
-    void place(RemoteSeat seat, boolean repeats, String behind, long nowNs) {
+    void place(RemoteSeat seat, int repeats, String behind, long nowNs) {
         Wave before = seat.wave;
         if (before != null && before.isFor(repeats, behind)) {
             return;
@@ -109,7 +108,7 @@ final class Broadcast {
         feedAlive = true;
         speaker = SpeakerState.CONNECTED;
         backlog.add(frame, nowNs);
-        frameBytes += (frame.payloadBytes() + FRAME_HEADER_BYTES - frameBytes) / 4;
+        frameBytes += (frame.payloadBytes() + FramePacker.USUAL_HEADER_BYTES - frameBytes) / 4;
         int bundle = bundle();
         boolean hasTime = fanOut.longestWaitNs(nowNs) < USUAL_FRAME_NS;
         for (int i = 0; i < playing.size(); i++) {
@@ -159,15 +158,11 @@ final class Broadcast {
         long promiseNs = promiseNs(nowNs);
         wave.dueNs = nowNs + promiseNs;
         long owed = Math.clamp(wave.next, backlog.start(), end);
-        long from = owed;
-        if (pace.sheds()) {
-            from = Math.max(owed, end - pace.kept());
-        } else if (wave.repeats && !isLull(nowNs) && !pace.isBusy() && !wave.skips) {
-            from = Math.min(from, firstThatFits(Math.max(backlog.start(), from - REPEATED_FRAMES), end));
-        }
+        long from = pace.sheds() ? Math.max(owed, end - pace.kept()) : owed;
+        int repeats = pace.sheds() || pace.isBusy() || wave.skips || isLull(nowNs) ? 0 : wave.repeats;
         // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
         writeHead(wave.standsBy(), promiseNs, from, from <= owed && !wave.skips, nowNs);
-        long next = fanOut.send(fanOut.all(wave), wave.seats.size(), roomKey, backlog, from, end);
+        long next = fanOut.send(fanOut.all(wave), wave.seats.size(), roomKey, backlog, from, end, repeats);
         if (next > from) {
             advance(wave, next, from - owed, next - from);
         }
@@ -215,13 +210,13 @@ final class Broadcast {
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
             writeHead(wave != null && wave.standsBy(), promiseNs, next, chained && next != backlog.start(), nowNs);
-            next = fanOut.send(fanOut.only(seat), 1, roomKey, backlog, next, to);
+            next = fanOut.send(fanOut.only(seat), 1, roomKey, backlog, next, to, 0);
             datagrams++;
         } while (next < to);
         return datagrams;
     }
 
-    private Wave waveWithRoom(boolean repeats, String behind, long next, long nowNs) {
+    private Wave waveWithRoom(int repeats, String behind, long next, long nowNs) {
         for (Wave wave : waves) {
             if (wave.seats.size() < Wave.CAPACITY && wave.isFor(repeats, behind)) {
                 return wave;
@@ -242,8 +237,7 @@ final class Broadcast {
 
     /** If the frames from {@code from} on are chained, a listener waits for the one before them. */
     private void writeHead(boolean unasked, long promiseNs, long from, boolean chained, long nowNs) {
-        AudioHead.write(
-                fanOut.startBody(),
+        fanOut.startBody(
                 AudioHead.flags(feedAlive, speaker, pace.isBusy(), pace.isTight(), isLull(nowNs), unasked),
                 promiseNs == 0 ? 0 : ms(promiseNs + pace.lagNs()),
                 ms(holdNs()),
@@ -251,22 +245,10 @@ final class Broadcast {
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
     }
 
-    /** The first of the frames up to {@code to} that fit one datagram together. The last one always does. */
-    private long firstThatFits(long from, long to) {
-        int bytes = 0;
-        for (long index = to - 1; index >= from; index--) {
-            bytes += backlog.get(index).payloadBytes() + FRAME_HEADER_BYTES;
-            if (bytes > Frame.MAX_PAYLOAD_BYTES) {
-                return Math.min(index + 1, to - 1);
-            }
-        }
-        return from;
-    }
-
     /** How many frames to wait for. Long ones are held no longer than usual ones, and large ones only while they fit. */
     private int bundle() {
         long longestNs = Math.max(Pace.USUAL_FRAMES, pace.kept()) * USUAL_FRAME_NS;
-        long most = Math.min(longestNs / frameNs, AudioCipher.MAX_BODY_BYTES / Math.max(1, frameBytes));
+        long most = Math.min(longestNs / frameNs, FanOut.ROOM_FOR_FRAMES / Math.max(1, frameBytes));
         return Math.clamp(most, 1, pace.kept());
     }
 

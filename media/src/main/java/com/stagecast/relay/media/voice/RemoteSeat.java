@@ -55,7 +55,7 @@ final class RemoteSeat extends Seat {
     private String behind = NOBODY;
     private Reply.@Nullable Standby toRepeat;
     private boolean drawnForPanel;
-    private boolean wantsRepeats;
+    private byte repeats;
     private byte reportSerial;
 
     /** When the hello came, and what a repeat of it is told. */
@@ -187,7 +187,7 @@ final class RemoteSeat extends Seat {
         greeting = null;
         pingOffsetNs = nowNs - ping.askedNs();
         leaseEndNs = nowNs + LEASE_NS;
-        wantsRepeats = ping.wantsRepeats();
+        repeats = (byte) ping.repeats();
         Experience report = ping.experience();
         if (report != null && (byte) report.serial() != reportSerial && !participant.equals(CanaryState.PARTICIPANT)) {
             reportSerial = (byte) report.serial();
@@ -283,7 +283,7 @@ final class RemoteSeat extends Seat {
 
     private void place(String waitingFor, long nowNs) {
         Wave before = wave;
-        audience.broadcast.place(this, wantsRepeats, waitingFor, nowNs);
+        audience.broadcast.place(this, repeats, waitingFor, nowNs);
         if (wave != null) {
             wave.recount(this);
         }

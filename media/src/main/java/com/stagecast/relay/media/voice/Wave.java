@@ -14,8 +14,8 @@ final class Wave {
 
     final Broadcast broadcast;
 
-    /** Whether each datagram repeats the frames before it. */
-    final boolean repeats;
+    /** Which frames each datagram repeats, as in a ping. */
+    final int repeats;
 
     /** The server that its listeners sit on, if this one only stands by for them. Otherwise empty. */
     final String behind;
@@ -46,7 +46,7 @@ final class Wave {
     boolean queued;
     long queuedNs;
 
-    Wave(Broadcast broadcast, boolean repeats, String behind) {
+    Wave(Broadcast broadcast, int repeats, String behind) {
         this.broadcast = broadcast;
         this.repeats = repeats;
         this.behind = behind;
@@ -57,8 +57,8 @@ final class Wave {
         return !behind.isEmpty();
     }
 
-    boolean isFor(boolean wantsRepeats, String server) {
-        return repeats == wantsRepeats && behind.equals(server);
+    boolean isFor(int wantedRepeats, String server) {
+        return repeats == wantedRepeats && behind.equals(server);
     }
 
     void add(RemoteSeat seat) {

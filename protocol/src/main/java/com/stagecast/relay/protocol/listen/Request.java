@@ -13,6 +13,9 @@ public sealed interface Request {
     /** How long a standby plays after a {@link Cover}. */
     int COVER_MS = 1000;
 
+    /** The most frames by which a repeat can follow its original. */
+    int LONGEST_LAG = 6;
+
     /** The most that a listener reports in a {@link Ping} for loss without a queue. */
     int MOST_STRAIN_FROM_LOSS_MS = 70;
 
@@ -21,7 +24,7 @@ public sealed interface Request {
      *
      * @param askedNs the listener's clock, which the server only echoes
      * @param wantsSeat whether this is to be its server, rather than its standby
-     * @param wantsRepeats whether each datagram should also carry the frames before it
+     * @param repeats if bit n is set, each frame is to be sent again with the frame n + 1 after it
      * @param other the name of its other server: to its server the standby, and to its standby the server. Empty for none
      * @param avoid the name of a server that has just failed it, or empty
      * @param strainMs how much longer than the quickest its last audio took, or as much for the share that was lost;
@@ -31,14 +34,14 @@ public sealed interface Request {
     record Ping(
             long askedNs,
             boolean wantsSeat,
-            boolean wantsRepeats,
+            int repeats,
             String other,
             String avoid,
             int strainMs,
             @Nullable Experience experience)
             implements Request {
-        public Ping(long askedNs, boolean wantsSeat, boolean wantsRepeats, String other, String avoid, int strainMs) {
-            this(askedNs, wantsSeat, wantsRepeats, other, avoid, strainMs, null);
+        public Ping(long askedNs, boolean wantsSeat, int repeats, String other, String avoid, int strainMs) {
+            this(askedNs, wantsSeat, repeats, other, avoid, strainMs, null);
         }
 
         @Override
@@ -46,7 +49,7 @@ public sealed interface Request {
             out.u8(1)
                     .varint(askedNs)
                     .bool(wantsSeat)
-                    .bool(wantsRepeats)
+                    .u8(repeats)
                     .text(other)
                     .text(avoid)
                     .varint(strainMs);
@@ -127,7 +130,7 @@ public sealed interface Request {
                 new Ping(
                         in.varint(),
                         in.bool(),
-                        in.bool(),
+                        in.u8() & ((1 << LONGEST_LAG) - 1),
                         in.text(),
                         in.text(),
                         in.remaining() == 0 ? 0 : in.count(),

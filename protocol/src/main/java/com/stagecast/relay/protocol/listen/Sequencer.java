@@ -18,6 +18,7 @@ public final class Sequencer {
     private final List<Waiting> waiting = new ArrayList<>(1); // in order
     private long markGrant;
     private long markSequence;
+    private @Nullable Mark mark; // the same, made only when it is asked for
     private long epochA;
     private long epochB;
     private boolean expectsStart;
@@ -35,17 +36,20 @@ public final class Sequencer {
 
     /** Takes a frame that is to wait for {@code previous} until the given time. Poll until null afterwards. */
     public Verdict offer(Frame frame, Mark previous, long untilNs) {
+        return offer(frame, Mark.of(frame), previous, untilNs);
+    }
+
+    /** The same, for a caller that has made the frame's mark already. */
+    public Verdict offer(Frame frame, Mark place, Mark previous, long untilNs) {
         if (!admit(frame)) {
             return Verdict.FENCED;
         }
-        Mark mark = mark();
-        Mark place = Mark.of(frame);
         int at = waiting.size();
         while (at > 0 && waiting.get(at - 1).place.isAfter(place)) {
             at--;
         }
-        if (!place.isAfter(at == 0 ? mark : waiting.get(at - 1).place)) {
-            if (at > 0 && mark.isAfter(previous) && waiting.get(at - 1).previous.isAfter(mark)) {
+        if (!place.isAfter(at == 0 ? mark() : waiting.get(at - 1).place)) {
+            if (at > 0 && mark().isAfter(previous) && waiting.get(at - 1).previous.isAfter(mark())) {
                 waiting.set(at - 1, new Waiting(frame, place, previous, untilNs)); // its sender gave up on the hole
             }
             return Verdict.COPY;
@@ -93,6 +97,7 @@ public final class Sequencer {
             Waiting next = waiting.remove(0);
             if (!isFenced(next.frame)) {
                 moveMark(next.frame);
+                mark = next.place;
                 return next.frame;
             }
         }
@@ -110,7 +115,10 @@ public final class Sequencer {
 
     /** The last frame that was let through. */
     public Mark mark() {
-        return new Mark(markGrant, markSequence);
+        if (mark == null) {
+            mark = new Mark(markGrant, markSequence);
+        }
+        return mark;
     }
 
     /** The frame behind the last hole, or null if nothing waits. */
@@ -131,6 +139,7 @@ public final class Sequencer {
     private void moveMark(FrameHead frame) {
         markGrant = frame.grant();
         markSequence = frame.sequence();
+        mark = null;
     }
 
     /** Says whether a frame is unfenced, and if so lets it fence its broker's predecessors. */

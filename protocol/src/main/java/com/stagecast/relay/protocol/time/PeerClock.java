@@ -59,6 +59,11 @@ public final class PeerClock {
         return Math.min(nowNs, peerUs * 1000 + offset(nowNs) + creditNs);
     }
 
+    /** The most that the neighbour's clock can read by now, if it is known. */
+    public long latestPeerUs(long nowNs) {
+        return (nowNs - offset(nowNs)) / 1000;
+    }
+
     /** The smoothed round trip, or 0 before the first answer. */
     public long rttNs() {
         return rttNs;

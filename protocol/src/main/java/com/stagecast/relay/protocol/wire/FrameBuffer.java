@@ -70,6 +70,10 @@ public final class FrameBuffer implements FrameHead {
         writeHead(this, out).varint(payloadBytes).raw(payload, 0, payloadBytes);
     }
 
+    public void writePayload(Writer out) {
+        out.raw(payload, 0, payloadBytes);
+    }
+
     public Frame toFrame() {
         return withPayload(Arrays.copyOf(payload, payloadBytes));
     }

@@ -37,7 +37,7 @@ class ListenWireTest {
                         new Reply.Pending())
                 .forEach(reply -> check(reply, Reply::write, Reply::read));
         List.of(
-                        new Request.Ping(1, true, false, "voice-2", "", 70),
+                        new Request.Ping(1, true, 0b100100, "voice-2", "", 70),
                         new Request.Resend(Mark.NONE, MARK),
                         new Request.Cover(MARK, 0),
                         new Request.Rest(),
@@ -61,10 +61,25 @@ class ListenWireTest {
 
         assertThat(open(KEYS, datagram).text()).isEqualTo("speech");
         assertThat(open(new AudioKeys(KEYS.room(), 1, 3), datagram)).isNull();
-        for (int at = 9; at < length; at++) {
+        for (int at = 2; at < length; at++) {
             byte[] changed = datagram.clone();
             changed[at] ^= 1;
             assertThat(open(KEYS, changed)).isNull();
+        }
+    }
+
+    @Test
+    void aStampIsMadeOutFromTheClockAndOpensInNoLaterRound() {
+        for (int trial = 0; trial < 200; trial++) {
+            long stampUs = random.nextLong(1L << 50);
+            AudioCipher cipher = new AudioCipher();
+            int length = cipher.seal(KEYS.room(), stampUs, new Writer().text("speech"));
+            Reader datagram = new Reader(Arrays.copyOf(cipher.copyFor(5, KEYS.tagHigh(), KEYS.tagLow()), length));
+
+            AudioCipher phone = new AudioCipher();
+            assertThat(phone.open(KEYS, stampUs + random.nextLong(-1_000_000, 15_000_000), datagram)).isNotNull();
+            assertThat(phone.stampUs()).isEqualTo(stampUs);
+            assertThat(phone.open(KEYS, stampUs + (1L << 24) * (1 + trial), datagram)).isNull();
         }
     }
 
@@ -84,9 +99,7 @@ class ListenWireTest {
     }
 
     private static Reader open(AudioKeys keys, byte[] datagram) {
-        Reader in = new Reader(datagram);
-        in.skip(9);
-        return new AudioCipher().open(keys, in);
+        return new AudioCipher().open(keys, 99, new Reader(datagram));
     }
 
     private <T> void check(T message, BiConsumer<T, Writer> write, Function<Reader, T> read) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gate {
     private static final ThreadLocal<AudioCipher> CIPHER = ThreadLocal.withInitial(AudioCipher::new);
+    private static final ThreadLocal<FramePacker> PACKER = ThreadLocal.withInitial(FramePacker::new);
 
     /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
     private static final long REORDER_NS = 30 * Timing.MS;
@@ -27,12 +29,10 @@ final class Gate {
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
     private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
 
-    /** On a shorter link than this, frames that are too old to ask for mean a slow device, which repeats would swamp. */
-    private static final long NEAR_RTT_NS = 70 * Timing.MS;
-
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     final Jam jam = new Jam();
+    final Repeats repeats = new Repeats();
     final Gaps gaps;
 
     private final Env env;
@@ -42,7 +42,8 @@ final class Gate {
     private long announcedUntilNs;
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long lossyUntilNs;
-    private long repeatsUntilNs;
+    private long copiesUntilNs; // while repeats come, a hole is waited out
+    private long leftNs; // of the last new frame
     private @Nullable Frame last;
     private long lastPlayedNs;
     private long played;
@@ -68,22 +69,16 @@ final class Gate {
         return jam.isOn(env.nowNs());
     }
 
-    /** Whether the link loses datagrams and is too long to count on asking for them. */
-    boolean wantsRepeats(long nowNs) {
-        return nowNs < repeatsUntilNs;
-    }
-
     /**
-     * Takes an audio datagram whose type and session have been read. {@link #next} gives its frames.
+     * Takes an audio datagram, and says whether it was this line's. {@link #next} gives its frames.
      *
      * @param otherByNs when another server that is playing has promised its next datagram, or 0
      */
-    void onAudio(Line from, AudioKeys keys, Reader datagram, long otherByNs, long nowNs) {
+    boolean onAudio(Line from, AudioKeys keys, Reader datagram, long otherByNs, long nowNs) {
         AudioCipher cipher = CIPHER.get();
-        Reader body = cipher.open(keys, datagram);
+        Reader body = cipher.open(keys, from.clock.latestPeerUs(nowNs), datagram);
         if (body == null) {
-            env.counters().dropped("forged_audio").increment();
-            return;
+            return false;
         }
         AudioHead head = AudioHead.read(body);
         Reception heard = from.heard;
@@ -100,10 +95,23 @@ final class Gate {
         lossyUntilNs = lostOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
         heard.seen = head.previous().isAfter(heard.seen) ? head.previous() : heard.seen;
         heard.count((int) (head.holdMs() / 20L) + 1, missed, nowNs);
+        long fresh = 0;
         if (body.remaining() > 0) {
             datagrams++;
-            inTime = offerAll(from, head, lostOne, body, otherByNs, nowNs);
-        } else if (inTime && played > 0 && head.previous().isAfter(announced)) {
+            FramePacker packer = PACKER.get().start(stampUs, head.previous().grant(), head.previous().sequence());
+            Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
+            while (body.remaining() > 0) {
+                Frame frame = packer.read(body, from.clock, nowNs);
+                if (frame.isAfter(head.previous().grant(), head.previous().sequence())) {
+                    previous = offer(from, head, frame, previous, fresh++ == 0, otherByNs, nowNs);
+                    inTime = !previous.equals(Mark.NONE);
+                } else {
+                    offerCopy(frame, nowNs);
+                }
+            }
+            repeats.count(fresh, lostOne && !head.busy() ? missed : 0);
+        }
+        if (fresh == 0 && inTime && played > 0 && head.previous().isAfter(announced)) {
             announced = head.previous();
             announcedUntilNs = nowNs + Timing.MAX_AGE_NS - from.rttNs();
         }
@@ -114,6 +122,7 @@ final class Gate {
             gaps.onWord(head.speaker(), nowNs);
         }
         heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, from.rttNs(), nowNs);
+        return true;
     }
 
     boolean hasNext(long nowNs) {
@@ -157,7 +166,8 @@ final class Gate {
 
     /** Asks for what is missing: first one server, then the other as well. Returns when to call again. */
     long repair(@Nullable Line first, @Nullable Line second, long nowNs) {
-        Mark upTo = missingUpTo(nowNs);
+        boolean onlyCopiesCanHelp = nowNs < copiesUntilNs && first != null && leftNs < first.rttNs();
+        Mark upTo = onlyCopiesCanHelp ? null : missingUpTo(nowNs);
         long askNs = upTo == null && played > 0 && first != null && first.heard.isOverdue(nowNs)
                 ? repair.onTick(mark(), Mark.LAST, first, null, nowNs)
                 : repair.onTick(mark(), upTo, first, second, nowNs);
@@ -199,43 +209,49 @@ final class Gate {
                 : Timing.MAX_AGE_NS - missing * frame.durationUs() * 1000;
     }
 
-    /** Says whether the last of the frames was in time. */
-    private boolean offerAll(Line from, AudioHead head, boolean missedOne, Reader body, long otherByNs, long nowNs) {
-        Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
-        boolean inTime = false;
-        while (body.remaining() > 0) {
-            Frame frame = Frame.read(body, from.clock, nowNs);
-            Mark place = Mark.of(frame);
-            boolean news = place.isAfter(from.heard.seen);
-            if (news) {
-                from.heard.seen = place;
-                from.heard.onFrameAge(nowNs - frame.captureNs());
-            }
-            inTime = !frame.isTooOld(nowNs + HAND_OVER_NS);
-            if (inTime) {
-                long leftNs = frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS - nowNs;
-                boolean mayRepair = leftNs > from.rttNs() && !head.busy() && !mark().equals(Mark.NONE);
-                long waitNs = mayRepair ? leftNs : Math.min(leftNs, REORDER_NS);
-                if (previous.equals(Mark.NONE)
-                        && otherByNs > nowNs
-                        && Mark.before(frame).isAfter(tooOld)) {
-                    previous = Mark.before(frame); // what this server has skipped, the other is about to send
-                    waitNs = 0;
-                }
-                waitNs = Math.max(waitNs, Math.min(leftNs, otherByNs - nowNs));
-                Sequencer.Verdict verdict =
-                        sequencer.offer(frame, previous, nowNs + Math.min(waitNs, patienceNs(frame)));
-                repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
-                long bestRttNs = from.clock.bestRttNs();
-                if (missedOne && !head.busy() && bestRttNs > NEAR_RTT_NS && leftNs / 2 < bestRttNs) {
-                    repeatsUntilNs = nowNs + REMEMBER_LOSS_NS;
-                }
-            } else if (news) {
-                tooOld = place;
-                late++;
-            }
-            previous = inTime ? place : Mark.NONE;
+    /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
+    private Mark offer(Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
+        Mark place = Mark.of(frame);
+        boolean news = place.isAfter(from.heard.seen);
+        if (news) {
+            from.heard.seen = place;
+            from.heard.onFrameAge(nowNs - frame.captureNs());
         }
-        return inTime;
+        if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
+            tooOld = news ? place : tooOld;
+            late += news ? 1 : 0;
+            return Mark.NONE;
+        }
+        long itsLeftNs = waitsUntilNs(frame) - nowNs;
+        if (news && isFirst && !head.busy()) {
+            leftNs = itsLeftNs;
+            repeats.onFrame(itsLeftNs, frame.durationUs(), from.clock.bestRttNs());
+        }
+        boolean canBeFilled = (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !head.busy() && !mark().equals(Mark.NONE);
+        long waitNs = canBeFilled ? itsLeftNs : Math.min(itsLeftNs, REORDER_NS);
+        Mark awaited = previous;
+        if (previous.equals(Mark.NONE) && otherByNs > nowNs && Mark.before(frame).isAfter(tooOld)) {
+            awaited = Mark.before(frame); // what this server has skipped, the other is about to send
+            waitNs = 0;
+        }
+        waitNs = Math.max(waitNs, Math.min(itsLeftNs, otherByNs - nowNs));
+        Sequencer.Verdict verdict = sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame)));
+        repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
+        return place;
+    }
+
+    /** The copy of an earlier frame of the same hole may be yet to come, so a copy waits too. */
+    private void offerCopy(Frame frame, long nowNs) {
+        copiesUntilNs = nowNs + Timing.MAX_AGE_NS;
+        if (played > 0 && frame.isAfter(mark().grant(), mark().sequence()) && !frame.isTooOld(nowNs + HAND_OVER_NS)) {
+            Mark before = Mark.before(frame);
+            long untilNs = Math.min(waitsUntilNs(frame), nowNs + patienceNs(frame));
+            Sequencer.Verdict verdict = sequencer.offer(frame, before.isAfter(tooOld) ? before : Mark.NONE, untilNs);
+            repaired += verdict == Sequencer.Verdict.TAKEN ? 1 : 0;
+        }
+    }
+
+    private static long waitsUntilNs(Frame frame) {
+        return frame.captureNs() + Timing.MAX_AGE_NS - SPARE_NS;
     }
 }

@@ -172,6 +172,10 @@ final class Line implements Failover.Standby {
         }
     }
 
+    boolean awaitsWelcomeFrom(Address from) {
+        return session != null && keys == null && from.equals(address);
+    }
+
     /** Before the welcome it cannot be opened, but shows that the welcome is worth waiting for. */
     void onAudio(long nowNs) {
         heardNs = nowNs;

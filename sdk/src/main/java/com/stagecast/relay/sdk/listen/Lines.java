@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * standby that it is about to have.
  */
 final class Lines {
+    static final int PLACES = 4;
+
     /** A server that was left for another may be ahead of it, so it plays on until the other has surely caught up. */
     private static final long OVERLAP_NS = 600 * Timing.MS;
 
@@ -31,7 +33,7 @@ final class Lines {
     private @Nullable Line lapsed;
     private long formerUntilNs;
     private String failed = "";
-    private boolean askedForRepeats;
+    private int askedRepeats;
     private boolean onPanel;
     private int reportedMs;
 
@@ -71,6 +73,12 @@ final class Lines {
             return nextStandby;
         }
         return former != null && former.id == session ? former : null;
+    }
+
+    /** One of the {@link #PLACES} for a line, the likeliest to send audio first. */
+    @Nullable
+    Line at(int place) {
+        return place == 0 ? server : place == 1 ? standby : place == 2 ? nextStandby : former;
     }
 
     /** When the server or the standby, whichever this line is not, is next to play. 0 if it is not playing. */
@@ -190,21 +198,21 @@ final class Lines {
         dropIfDead(standby, nowNs);
         dropIfDead(server, nowNs);
         long dueNs = former == null ? Long.MAX_VALUE : formerUntilNs;
-        boolean wantsRepeats = gate.wantsRepeats(nowNs);
+        int repeats = gate.repeats.lags();
         if (server != null) {
-            dueNs = Math.min(dueNs, tendServer(server, wantsRepeats, nowNs));
+            dueNs = Math.min(dueNs, tendServer(server, repeats, nowNs));
         }
         if (standby != null) {
             if (standby.isPingDue(nowNs)) {
                 String behind = server == null ? "" : server.server();
-                standby.ping(new Request.Ping(nowNs, false, wantsRepeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
+                standby.ping(new Request.Ping(nowNs, false, repeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
             }
             dueNs = Math.min(dueNs, standby.onTick());
         }
         return nextStandby == null ? dueNs : Math.min(dueNs, nextStandby.onTick());
     }
 
-    private long tendServer(Line line, boolean wantsRepeats, long nowNs) {
+    private long tendServer(Line line, int repeats, long nowNs) {
         Line newest = newestStandby();
         if (newest != null && newest.unansweredNs(nowNs) >= STANDBY_SILENT_NS + 2 * gate.jam.waitNs(nowNs)) {
             if (!failed.equals(newest.server())) {
@@ -213,19 +221,20 @@ final class Lines {
             }
             newest = null;
         }
-        if (wantsRepeats != askedForRepeats || hasNews()) {
-            askedForRepeats = wantsRepeats;
+        boolean wantsMore = Integer.bitCount(repeats) > Integer.bitCount(askedRepeats);
+        if (wantsMore || hasNews()) {
             line.pingAfresh();
         }
         if (line.isPingDue(nowNs)) {
             reportedMs = strainMs(line);
+            askedRepeats = repeats;
             String name = newest == null ? "" : newest.server();
             boolean covered = !line.heard.isSound(nowNs) && promisedByAnotherNs(line, nowNs) != 0;
             Line.Urgency urgency = onPanel && line.heard.isLosing() && line.heard.isPlaying(nowNs)
                     ? Line.Urgency.NEWS
                     : covered ? Line.Urgency.COVERED : Line.Urgency.USUAL;
             line.ping(
-                    new Request.Ping(nowNs, true, wantsRepeats, name, failed, reportedMs, reports.forPing(nowNs)),
+                    new Request.Ping(nowNs, true, repeats, name, failed, reportedMs, reports.forPing(nowNs)),
                     urgency,
                     nowNs);
         }
@@ -246,7 +255,8 @@ final class Lines {
     }
 
     private void forEach(Consumer<Line> action) {
-        for (Line line : new Line[] {server, standby, nextStandby, former}) {
+        for (int place = 0; place < PLACES; place++) {
+            Line line = at(place);
             if (line != null) {
                 action.accept(line);
             }

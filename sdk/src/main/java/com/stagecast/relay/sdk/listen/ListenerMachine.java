@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -115,14 +116,13 @@ public final class ListenerMachine implements Machine {
     public void onDatagram(Address from, Reader in) {
         try {
             int type = in.u8();
-            long id = in.u64();
-            Line line = lines.find(id);
-            if (type == Datagram.AUDIO && line != null) {
-                onAudio(line, in);
+            if (type == Datagram.AUDIO) {
+                onAudio(from, in);
                 return;
             }
+            long id = in.u64();
             Line dialled = search.line();
-            line = dialled != null && dialled.id == id ? dialled : line;
+            Line line = dialled != null && dialled.id == id ? dialled : lines.find(id);
             dueNs = 0;
             if (type == Datagram.ROUTE) {
                 search.onRoute(from, type, id, in);
@@ -130,8 +130,6 @@ public final class ListenerMachine implements Machine {
                 env.counters().dropped("unknown_session").increment();
             } else if (type == Datagram.SEALED) {
                 onSealed(line, in);
-            } else if (type == Datagram.AUDIO) {
-                line.onAudio(env.nowNs());
             } else {
                 line.onHandshake(type, in);
             }
@@ -152,14 +150,32 @@ public final class ListenerMachine implements Machine {
         return state == ListenerState.ENDED ? Long.MAX_VALUE : dueNs;
     }
 
-    private void onAudio(Line line, Reader in) {
-        AudioKeys keys = line.keys();
+    private void onAudio(Address from, Reader in) {
         long nowNs = env.nowNs();
-        line.onAudio(nowNs);
-        if (keys == null || !line.clock.isKnown()) {
-            return; // its frames' age cannot be told yet, and they will be asked for again
+        String whyDropped = "unknown_session";
+        for (int place = 0; place < Lines.PLACES; place++) {
+            Line line = lines.at(place);
+            AudioKeys keys = line == null ? null : line.keys();
+            // Without the clock, its frames' age cannot be told yet, and they will be asked for again.
+            if (line != null && keys != null && line.clock.isKnown() && AudioCipher.mayBeFor(line.id, in)) {
+                if (gate.onAudio(line, keys, in, lines.promisedByAnotherNs(line, nowNs), nowNs)) {
+                    onOpened(line, nowNs);
+                    return;
+                }
+                whyDropped = "forged_audio";
+            }
         }
-        gate.onAudio(line, keys, in, lines.promisedByAnotherNs(line, nowNs), nowNs);
+        hasSlept(); // after a sleep, no stamp can be made out
+        Line dialled = search.line() != null ? search.line() : lines.newestStandby();
+        if (dialled != null && dialled.awaitsWelcomeFrom(from) && AudioCipher.mayBeFor(dialled.id, in)) {
+            dialled.onAudio(nowNs);
+        } else {
+            env.counters().dropped(whyDropped).increment();
+        }
+    }
+
+    private void onOpened(Line line, long nowNs) {
+        line.onAudio(nowNs);
         tellOfSpeaker();
         play(nowNs);
         boolean usual = line == lines.server()

@@ -109,7 +109,7 @@ class HostileClientTest {
     @Test
     void aListenersNonsenseHarmsNobodyAndAmplifiesNothing() {
         List<byte[]> requests = Stream.of(
-                        new Request.Ping(1, true, true, "voice", "", 50),
+                        new Request.Ping(1, true, 63, "voice", "", 50),
                         new Request.Resend(Mark.NONE, Mark.LAST),
                         new Request.Cover(Mark.NONE, 0),
                         new Request.Rest(),

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class KeptCredentialsTest {
     private static final String ROOM = "final";
     private static final byte[] NONE = {};
-    private static final Request PING = new Request.Ping(1, false, false, "", "", 0);
+    private static final Request PING = new Request.Ping(1, false, 0, "", "", 0);
 
     private final SimCluster cluster = SimCluster.start(Scale.of(1, 4, 100), 1);
     private long sessions;

@@ -21,7 +21,7 @@ class JamTest {
     /** What one listener needs each second at three frames a datagram, pings included. */
     private static final int DATAGRAMS = 18;
 
-    private static final int BYTES = 6400;
+    private static final int BYTES = 5170;
 
     private final Show show = new Show(Scale.of(1, 2, 500), 5);
 

@@ -1,0 +1,56 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * Chooses the copies that a listener wants sent unasked, on a link too long to ask twice in time. It takes as few as the
+ * measured loss needs, as late as can still be played, since a copy right behind its frame dies in the same burst.
+ */
+final class Repeats {
+    /** On a shorter link than this, frames that are too old to ask for mean a slow device, which repeats would swamp. */
+    private static final long NEAR_RTT_NS = 70 * Timing.MS;
+
+    /** The share of frames that may be lost with all their copies. */
+    private static final double BEARABLE_LOSS = 0.002;
+
+    /** The loss is a mean over about this many frames, and the time left over about this many datagrams. */
+    private static final int LOSS_FRAMES = 500;
+
+    private static final int TIME_DATAGRAMS = 16;
+
+    private double lostShare;
+    private long leftNs;
+    private long frameNs = 1;
+    private long rttNs;
+
+    /** Counts the frames that a server sent in their turn. A long run of losses is an outage, which no copy outlasts. */
+    void count(long came, long missed) {
+        long lost = Math.min(missed, Request.LONGEST_LAG);
+        lostShare += (lost - lostShare * (came + lost)) / LOSS_FRAMES;
+    }
+
+    /** The oldest new frame of a datagram could have come this much later. */
+    void onFrame(long itsLeftNs, int durationUs, long bestRttNs) {
+        leftNs = rttNs == 0 ? itsLeftNs : leftNs + (itsLeftNs - leftNs) / TIME_DATAGRAMS;
+        frameNs = Math.max(1, durationUs * 1000L);
+        rttNs = bestRttNs;
+    }
+
+    /** As in {@link Request.Ping#repeats}: the copies are spread evenly over the time that a frame has left. */
+    int lags() {
+        if (lostShare <= BEARABLE_LOSS || rttNs <= NEAR_RTT_NS || leftNs / 2 >= rttNs) {
+            return 0;
+        }
+        int longest = (int) Math.max(1, Math.min(Request.LONGEST_LAG, leftNs / frameNs));
+        int copies = 0;
+        for (double lost = lostShare; lost > BEARABLE_LOSS && copies < longest; lost *= lostShare) {
+            copies++;
+        }
+        int lags = 0;
+        for (int copy = 0; copy < copies; copy++) {
+            lags |= 1 << (longest - 1 - copy * longest / copies);
+        }
+        return lags;
+    }
+}
