@@ -215,7 +215,7 @@ final class Gate {
         boolean news = place.isAfter(from.heard.seen);
         if (news) {
             from.heard.seen = place;
-            from.heard.onFrameAge(nowNs - frame.captureNs());
+            from.heard.onNewFrame(frame.captureNs(), nowNs);
         }
         if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
             tooOld = news ? place : tooOld;

@@ -39,6 +39,7 @@ final class Reception {
     private long promiseNs;
     private long holdNs;
     private long ageNs;
+    private long newFrameNs;
     private long missedNs;
     private long quickestNs = Long.MAX_VALUE;
     private long queueNs;
@@ -146,9 +147,10 @@ final class Reception {
         lostShare -= lostShare * Math.min(Math.max(1, came), LOSS_FRAMES) / LOSS_FRAMES;
     }
 
-    /** The newest frame of a datagram was this old. */
-    void onFrameAge(long newAgeNs) {
-        ageNs = newAgeNs;
+    /** It has sent a frame that it had not sent before. */
+    void onNewFrame(long captureNs, long nowNs) {
+        ageNs = nowNs - captureNs;
+        newFrameNs = nowNs;
     }
 
     /**
@@ -176,8 +178,9 @@ final class Reception {
             long wantedNs = unsteady || busy ? LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
             long leastNs = (head.lull() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
-            promisedByNs = nowNs
-                    + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, LONGEST_DETOUR_NS - rttNs));
+            // In speech the gap runs from the last new frame: a beacon or a late answer does not start it afresh.
+            long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - newFrameNs);
+            promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;
         }
     }
