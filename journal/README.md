@@ -75,6 +75,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [Knowing that the show is on air](on-air.md)
 - [Whose silence is it: the relay's or the link's](own-link.md)
 - [The simulation, and whether it can find anything](simulation.md)
+- [Fewer bytes to each listener](fewer-bytes.md)
 - [What a simulated listener costs](simulated-listeners.md)
 - [A drill on many hosts with no conductor](drills-on-hosts.md)
 - [An access network for a million simulated listeners](trunks.md)

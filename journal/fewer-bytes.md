@@ -37,7 +37,7 @@ On a 200 ms link a lost frame cannot be asked for in time. Each datagram used to
 Of six copies, only the last gets past a burst. An erasure code needs several datagrams to arrive, and seven frames are too few to spread them over. At equal cost the late copy beats it at every burst above one.
 It also needs no decoder and no memory of played frames. So the codes were only modelled. The copy's price is that a single loss holds up the frames behind it for 120 ms and not 20.
 
-The listener measures its loss, and asks for the fewest copies that leave 0.2% lost, as late as its frames' age allows. Ten listeners for a minute, one seed, from a clean start:
+The listener measures its loss, and asks for the fewest copies that leave 0.2% lost, as late as its frames' age allows. Ten listeners for a minute, one seed, from a clean start, with ages still in whole milliseconds:
 
 | Round trip, ms | Loss, burst | Frames a datagram | Before: times clean, played % | Now |
 |---|---|---|---|---|
@@ -54,4 +54,10 @@ A failover on a clean link turns none on. That was already so once standbys star
 
 ## The SDK's time
 
-SDKFIG
+Shorter bodies save a block of ChaCha20 in a bundle, and the sequencer no longer makes a mark each time that it is asked. In `bench sdk --listeners 2000 --bundled`, on a busy machine, a frame went from 1.55 to 1.68 µs (and one disturbed round) to 1.33 to 1.40, and its garbage from 437 bytes to 261.
+That is 4 µs a datagram for the SDK alone. We aimed for 5 with the rig, whose own part is [4.5](trunks.md#what-a-listener-still-costs), and did not get there.
+
+## A fault that it uncovered
+
+Other timings moved `lossy-server.toml`'s failures, 4 seeds in 72 before and after, on to a seed that we run often. A trace showed a beacon, 130 ms after the last frame, starting the listener's 400 ms of patience afresh.
+Patience now runs from the last new frame. Ignoring late answers altogether was our first guess, and made it 7 in 72. Three seeds still fail, for other reasons.
