@@ -1,12 +1,10 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.protocol.listen.FramePacker;
-import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.Keys;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.protocol.wire.FrameBuffer;
-import com.stagecast.relay.protocol.listen.Request;
-import com.stagecast.relay.protocol.listen.FramePacker;
-import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
+import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.FramePacker;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -47,7 +47,8 @@ public final class AudioCipher {
 
     /** Encrypts a body for {@link #copyFor}, and returns the datagram's length. A stamp is good once under a key. */
     public int seal(byte[] roomKey, long stampUs, Writer plain) {
-        buffer.put(0, (byte) Datagram.AUDIO).putInt(BODY_AT - Integer.BYTES, (int) stampUs); // the tag overwrites a byte
+        buffer.put(0, (byte) Datagram.AUDIO)
+                .putInt(BODY_AT - Integer.BYTES, (int) stampUs); // the tag overwrites a byte
         stream.start(roomKey, stampUs).apply(plain.array(), 0, plain.length(), buffer.array(), BODY_AT);
         hash(stampUs, buffer.array(), plain.length());
         return BODY_AT + plain.length();

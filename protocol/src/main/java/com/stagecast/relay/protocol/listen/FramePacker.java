@@ -97,7 +97,8 @@ public final class FramePacker {
         }
         Lane lane = (flags & LANE_B) != 0 ? Lane.B : Lane.A;
         boolean startsTake = (flags & STARTS_TAKE) != 0;
-        return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, lane, epoch, in.raw(length));
+        return new Frame(
+                grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, lane, epoch, in.raw(length));
     }
 
     private static void writeIf(int flag, long value, Writer out) {

@@ -49,7 +49,9 @@ public final class Sequencer {
             at--;
         }
         if (!place.isAfter(at == 0 ? mark() : waiting.get(at - 1).place)) {
-            if (at > 0 && mark().isAfter(previous) && waiting.get(at - 1).previous.isAfter(mark())) {
+            if (at > 0
+                    && mark().isAfter(previous)
+                    && waiting.get(at - 1).previous.isAfter(mark())) {
                 waiting.set(at - 1, new Waiting(frame, place, previous, untilNs)); // its sender gave up on the hole
             }
             return Verdict.COPY;

@@ -36,7 +36,10 @@ class FramePackerTest {
             FramePacker packer = start();
             for (Frame sent : frames) {
                 Frame got = packer.read(body, clock, NOW_NS);
-                assertThat(got).usingRecursiveComparison().ignoringFields("captureNs").isEqualTo(sent);
+                assertThat(got)
+                        .usingRecursiveComparison()
+                        .ignoringFields("captureNs")
+                        .isEqualTo(sent);
                 assertThat(sent.captureNs() - got.captureNs()).isBetween(0L, Timing.MS / 4 + 1000);
             }
             assertThat(body.remaining()).isZero();

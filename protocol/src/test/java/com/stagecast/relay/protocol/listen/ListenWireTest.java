@@ -77,9 +77,11 @@ class ListenWireTest {
             Reader datagram = new Reader(Arrays.copyOf(cipher.copyFor(5, KEYS.tagHigh(), KEYS.tagLow()), length));
 
             AudioCipher phone = new AudioCipher();
-            assertThat(phone.open(KEYS, stampUs + random.nextLong(-1_000_000, 15_000_000), datagram)).isNotNull();
+            assertThat(phone.open(KEYS, stampUs + random.nextLong(-1_000_000, 15_000_000), datagram))
+                    .isNotNull();
             assertThat(phone.stampUs()).isEqualTo(stampUs);
-            assertThat(phone.open(KEYS, stampUs + (1L << 24) * (1 + trial), datagram)).isNull();
+            assertThat(phone.open(KEYS, stampUs + (1L << 24) * (1 + trial), datagram))
+                    .isNull();
         }
     }
 

@@ -1,10 +1,10 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -98,7 +98,8 @@ final class Gate {
         long fresh = 0;
         if (body.remaining() > 0) {
             datagrams++;
-            FramePacker packer = PACKER.get().start(stampUs, head.previous().grant(), head.previous().sequence());
+            FramePacker packer = PACKER.get()
+                    .start(stampUs, head.previous().grant(), head.previous().sequence());
             Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
             while (body.remaining() > 0) {
                 Frame frame = packer.read(body, from.clock, nowNs);
@@ -210,7 +211,8 @@ final class Gate {
     }
 
     /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
-    private Mark offer(Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
+    private Mark offer(
+            Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
         Mark place = Mark.of(frame);
         boolean news = place.isAfter(from.heard.seen);
         if (news) {
@@ -227,10 +229,13 @@ final class Gate {
             leftNs = itsLeftNs;
             repeats.onFrame(itsLeftNs, frame.durationUs(), from.clock.bestRttNs());
         }
-        boolean canBeFilled = (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !head.busy() && !mark().equals(Mark.NONE);
+        boolean canBeFilled =
+                (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !head.busy() && !mark().equals(Mark.NONE);
         long waitNs = canBeFilled ? itsLeftNs : Math.min(itsLeftNs, REORDER_NS);
         Mark awaited = previous;
-        if (previous.equals(Mark.NONE) && otherByNs > nowNs && Mark.before(frame).isAfter(tooOld)) {
+        if (previous.equals(Mark.NONE)
+                && otherByNs > nowNs
+                && Mark.before(frame).isAfter(tooOld)) {
             awaited = Mark.before(frame); // what this server has skipped, the other is about to send
             waitNs = 0;
         }

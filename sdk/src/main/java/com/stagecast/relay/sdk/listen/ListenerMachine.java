@@ -1,9 +1,9 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;

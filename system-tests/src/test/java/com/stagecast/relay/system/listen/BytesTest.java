@@ -33,7 +33,16 @@ class BytesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 200, 0.02, 1, 1.8", "1, 200, 0.02, 2, 1.8", "1, 200, 0.02, 3, 1.8", "1, 200, 0.02, 5, 1.8", "3, 200, 0.02, 2, 2.1", "1, 200, 0.1, 2, 2.6", "1, 140, 0.02, 3, 1.9","1, 280, 0.02, 2, 1.9"})
+    @CsvSource({
+        "1, 200, 0.02, 1, 1.8",
+        "1, 200, 0.02, 2, 1.8",
+        "1, 200, 0.02, 3, 1.8",
+        "1, 200, 0.02, 5, 1.8",
+        "3, 200, 0.02, 2, 2.1",
+        "1, 200, 0.1, 2, 2.6",
+        "1, 140, 0.02, 3, 1.9",
+        "1, 280, 0.02, 2, 1.9"
+    })
     void aFarLinkThatLosesInBurstsPlays99PercentForTheCopiesThatItsLossNeeds(
             int bundle, int rttMs, double loss, int burstPackets, double mostTimesClean) {
         show.fixBundle(bundle);

@@ -145,7 +145,9 @@ class OverloadTest {
         show.run(3000);
         assertThat(show.phones).allSatisfy(phone -> {
             assertThat(phone.missed).isZero();
-            assertThat(phone.played).as("150, less what a bundle of six holds back").isGreaterThanOrEqualTo(145);
+            assertThat(phone.played)
+                    .as("150, less what a bundle of six holds back")
+                    .isGreaterThanOrEqualTo(145);
             // One who is moved off an overfull server also claims a seat and dials a standby.
             assertThat(phone.sent).as("datagrams sent in 3 s").isLessThanOrEqualTo(phone.moves == 0 ? 6 : 12);
         });
