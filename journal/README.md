@@ -59,6 +59,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [WHIP, RTP and WebSockets without a second relay](edges.md)
 - [Failover for a player that knows nothing of it](webrtc-failover.md)
 - [Packing and repair for WebRTC](webrtc-packing.md)
+- [A standby, bundles and threads for WebSockets](websockets.md)
 
 ## Running it
 
