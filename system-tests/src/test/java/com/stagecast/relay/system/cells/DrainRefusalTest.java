@@ -58,6 +58,16 @@ class DrainRefusalTest {
     }
 
     @Test
+    void drainsTheOnlyCellOfHundredsOfRoomsThatHaveNoListeners() {
+        for (int n = 0; n < 400; n++) {
+            show.cluster.ok(new Write.CreateRoom("side-" + n));
+            show.cluster.ok(new Write.AssignCells("side-" + n, List.of(ONE)));
+        }
+
+        assertThat(show.cluster.call(drainOf(ONE))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
     void keepsTheLastOfServersThatAreDrainedInTurn() {
         List<Fan> fans = show.seat(5, ONE);
         List<Node> servers =
