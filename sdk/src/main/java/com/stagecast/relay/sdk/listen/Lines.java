@@ -31,6 +31,7 @@ final class Lines {
     private @Nullable Line nextStandby;
     private @Nullable Line former;
     private @Nullable Line lapsed;
+    private @Nullable Address left;
     private long formerUntilNs;
     private String failed = "";
     private int askedRepeats;
@@ -96,6 +97,7 @@ final class Lines {
             former = server;
             formerUntilNs = nowNs + OVERLAP_NS;
             failed = server.server();
+            left = server.address;
         }
         hangUp(standby == line ? null : standby);
         hangUp(nextStandby);
@@ -107,7 +109,7 @@ final class Lines {
         line.pingAfresh();
     }
 
-    /** Keeps the standby that there is until this one has answered. */
+    /** Keeps the standby that there is until this one has answered, unless it is the same server, which keeps one session. */
     void standBy(Line line) {
         if (line == standby) {
             failed = "";
@@ -115,7 +117,7 @@ final class Lines {
         }
         hangUp(nextStandby == line ? null : nextStandby);
         nextStandby = line;
-        if (line.keys() != null || standby == null || standby.keys() == null) {
+        if (line.keys() != null || standby == null || standby.keys() == null || standby.server().equals(line.server())) {
             hangUp(standby);
             standby = line;
             nextStandby = null;
@@ -149,9 +151,13 @@ final class Lines {
         return last;
     }
 
+    /** Of the servers that the listener has, and the one that it left last. */
     List<Address> addresses() {
         List<Address> all = new ArrayList<>();
         forEach(line -> all.add(line.address));
+        if (left != null) {
+            all.add(left);
+        }
         return all;
     }
 

@@ -412,10 +412,10 @@ public final class ListenerMachine implements Machine {
         Line standby = lines.standby();
         long silentNs = silentSinceNs == 0 ? 0 : nowNs - silentSinceNs;
         boolean serverAnswers = server != null && silentSinceNs != 0 && server.heardNs() > silentSinceNs;
-        // A server that is heard but late may be the only one of its cell that is.
+        // A server that is heard but late, or unfed beside a silent standby, may be the only one of its cell that is.
         boolean cellAnswers = server == null
                 ? answers(standby, nowNs)
-                : serverAnswers && answers(server, nowNs) && (answers(standby, nowNs) || !gate.jam.isOn(nowNs));
+                : serverAnswers && answers(server, nowNs) && (answers(standby, nowNs) || !(gate.jam.isOn(nowNs) || (standby != null && server.heard.isUnfed(nowNs))));
         if (seating == null) {
             return Search.Goal.ANY_SERVER;
         } else if (moving && leavingCell && server != null) {

@@ -98,7 +98,7 @@ final class Reception {
             return Grade.FAILING;
         }
         boolean behind = other.isSound(nowNs) && ageNs - holdNs - other.ageNs > FLAW_NS;
-        return behind || nowNs - missedNs < FLAW_NS ? Grade.FLAWED : Grade.WHOLE;
+        return behind || isOverdue(nowNs) || nowNs - missedNs < FLAW_NS ? Grade.FLAWED : Grade.WHOLE;
     }
 
     /** Whether its next datagram is missing on a link that loses them. It is asked again before its standby is. */

@@ -1,0 +1,54 @@
+package com.stagecast.relay.system.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.fuzz.RandomLosses;
+import com.stagecast.relay.drill.fuzz.SeedRun;
+import com.stagecast.relay.drill.scenario.Bursts;
+import com.stagecast.relay.drill.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The quick part of the failover's cases, with one seed each. {@code stagecast drill fuzz} runs them all with many. */
+class FailoverScenariosTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "killed-1",
+                "vanished-3",
+                "paused-1",
+                "deaf-3",
+                "shared-machine-3",
+                "second-server",
+                "sold-out-loses-one",
+                "standbys-piled-up",
+                "far-address-change",
+                "new-addresses",
+                "long-stalls",
+                "frozen-applications",
+                "cpu-overload"
+            })
+    void aCaseMeetsItsLimits(String name) throws IOException {
+        assertPasses(read(name));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no-fault", "lossy-server"})
+    void phonesMeetTheirLimitsUnderBothKindsOfBurst(String name) throws IOException {
+        for (Bursts bursts : Bursts.values()) {
+            assertPasses(read(name).withBursts(bursts));
+        }
+    }
+
+    private static void assertPasses(Scenario scenario) {
+        assertThat(SeedRun.run(scenario).violations()).as(scenario.name()).isEmpty();
+    }
+
+    private static Scenario read(String name) throws IOException {
+        return Scenario.read(Path.of("../scenarios/failover", name + ".toml"));
+    }
+}
