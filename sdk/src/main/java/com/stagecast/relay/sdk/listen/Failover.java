@@ -85,6 +85,11 @@ final class Failover {
         answerNs = timeNs;
     }
 
+    /** The server was losing datagrams when it was last heard, so its silence may be more of the same. */
+    void onServerLosing() {
+        limps = true;
+    }
+
     /** Starts again, with a new server or a new standby. */
     void reset() {
         mayAskNs = 0;

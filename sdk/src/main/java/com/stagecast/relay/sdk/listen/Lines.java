@@ -117,7 +117,10 @@ final class Lines {
         }
         hangUp(nextStandby == line ? null : nextStandby);
         nextStandby = line;
-        if (line.keys() != null || standby == null || standby.keys() == null || standby.server().equals(line.server())) {
+        if (line.keys() != null
+                || standby == null
+                || standby.keys() == null
+                || standby.server().equals(line.server())) {
             hangUp(standby);
             standby = line;
             nextStandby = null;

@@ -382,6 +382,9 @@ public final class ListenerMachine implements Machine {
             return dueNs;
         }
         Reception cover = standby.heard;
+        if (server != null && server.heard.isLosing() && failover.state() != Failover.State.TRUSTING) {
+            failover.onServerLosing();
+        }
         boolean busy = server != null && server.heard.isBusy(nowNs);
         failover.expectAnswersWithin(busy ? Backoff.LONGEST_NS : gate.isLossy(nowNs) ? 0 : Failover.TRIAL_NS / 4);
         Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
@@ -415,7 +418,10 @@ public final class ListenerMachine implements Machine {
         // A server that is heard but late, or unfed beside a silent standby, may be the only one of its cell that is.
         boolean cellAnswers = server == null
                 ? answers(standby, nowNs)
-                : serverAnswers && answers(server, nowNs) && (answers(standby, nowNs) || !(gate.jam.isOn(nowNs) || (standby != null && server.heard.isUnfed(nowNs))));
+                : serverAnswers
+                        && answers(server, nowNs)
+                        && (answers(standby, nowNs)
+                                || !(gate.jam.isOn(nowNs) || (standby != null && server.heard.isUnfed(nowNs))));
         if (seating == null) {
             return Search.Goal.ANY_SERVER;
         } else if (moving && leavingCell && server != null) {
