@@ -75,9 +75,11 @@ final class Admission {
     /** 0 if a join can be taken, given how many hellos are being decrypted, and otherwise how long until its turn. */
     long busyForNs(int opening) {
         long nowNs = env.nowNs();
-        if (!isFull() && opening + checking < MAX_CHECKING && seats.count(Seat.State.JOINING) < MAX_JOINING) {
+        boolean hasTime = opening + checking < MAX_CHECKING && !pace.isBehind();
+        if (!isFull() && hasTime && seats.count(Seat.State.JOINING) < MAX_JOINING) {
             return 0;
         }
+        pace.share.onRefusal();
         if (!seats.isFull()) {
             pace.onRush();
         }
@@ -93,6 +95,7 @@ final class Admission {
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
     void join(JoinRequest request, long begunNs, Applicant applicant) {
         checking++;
+        pace.share.onJoin();
         roster.peers().intake().onTaken();
         seats.renewals.receipts.check(request.token(), request.receipt(), checked -> {
             checking--;

@@ -45,6 +45,8 @@ public final class Pace {
     /** Longer than a pause for breath, in which any server is idle. */
     private static final long MEMORY_NS = 3 * Timing.SECOND;
 
+    final AudioShare share = new AudioShare();
+
     private final int leastStep;
     private final int usualStep;
     private final Counter gauge;
@@ -53,6 +55,7 @@ public final class Pace {
     private int overrunStep;
     private double cpu;
     private double load; // the same, smoothed
+    private double audioLoad; // the part of that which is not joins
     private double frameBytes;
     private boolean rush;
     private long waitNs;
@@ -122,12 +125,18 @@ public final class Pace {
         return nowNs < fullUntilNs;
     }
 
+    /** Whether audio is late just now, so that a join should wait its turn. */
+    boolean isBehind() {
+        return isLate(Math.max(waitNs, lastWaitNs));
+    }
+
     /** Audio has waited this long, to be read or to be sent. */
     public void onWait(long waitedNs) {
         waitNs = Math.max(waitNs, waitedNs);
     }
 
     void onFramesSent(int bytesEach, int listeners) {
+        share.onAudio(listeners);
         frameBytes += (bytesEach - frameBytes) * listeners / (2.0 * Wave.CAPACITY);
     }
 
@@ -148,6 +157,7 @@ public final class Pace {
         nowNs = timeNs;
         cpu = newCpu;
         load += (cpu - load) * (double) elapsedNs / (2 * ROUND_NS);
+        audioLoad += (cpu * share.next(elapsedNs) - audioLoad) * (double) elapsedNs / (2 * ROUND_NS);
         if (queueNs > USUAL_QUEUE_NS) {
             overruns.add(isCongested() ? 0 : 1);
             overrunStep = nowNs - overrunNs > ROUND_NS ? step : overrunStep;
@@ -207,9 +217,9 @@ public final class Pace {
         return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * ROUND_NS;
     }
 
-    /** What the load would be with as many frames in a datagram as may be, and as fit. */
+    /** What the audio's load would be with as many frames in a datagram as may be, and as fit. */
     private double leastLoad() {
-        return load * cost(MOST_FRAMES) / cost(Math.min(step, MOST_FRAMES));
+        return audioLoad * cost(MOST_FRAMES) / cost(Math.min(step, MOST_FRAMES));
     }
 
     /** Datagrams for each frame that is spoken, at a step. */

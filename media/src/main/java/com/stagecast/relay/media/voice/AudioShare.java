@@ -1,0 +1,43 @@
+package com.stagecast.relay.media.voice;
+
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * How much of a server's recent work was audio, which stays, and not a rush of joins, which passes. Work is counted in
+ * datagrams of audio, so the share is the same on any processor. Joins are counted at their least, which errs towards
+ * a full server.
+ */
+final class AudioShare {
+    /** With the door's answer and the standby's handshake, a join is some 15 datagrams, each dearer than audio. */
+    private static final int JOIN = 20;
+
+    /** A question and its answer, at a door and here. */
+    private static final int REFUSAL = 4;
+
+    /** As long as the load is measured over. */
+    private static final long MEMORY_NS = 120 * Timing.MS;
+
+    private double audio;
+    private double joins;
+
+    void onAudio(int datagrams) {
+        audio += datagrams;
+    }
+
+    void onJoin() {
+        joins += JOIN;
+    }
+
+    void onRefusal() {
+        joins += REFUSAL;
+    }
+
+    /** Returns the share, from 0 to 1, and lets this much time pass. */
+    double next(long elapsedNs) {
+        double share = (audio + 1) / (audio + joins + 1);
+        double kept = Math.exp((double) -elapsedNs / MEMORY_NS);
+        audio *= kept;
+        joins *= kept;
+        return share;
+    }
+}
