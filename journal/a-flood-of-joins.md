@@ -63,8 +63,26 @@ The simulation could not show that, since work took no time there. `JoinFloodTes
 The last step gains no joins. It saves the client its key exchange and half a second, and without it the doors in that test never learned of the flood. Keeping the queue on the loop has a second use:
 a ticket, which may be what keeps somebody hearing, and the later steps of a join no longer wait behind hundreds of newcomers.
 
+## A rush is not a full server
+
+With one controller for load, a full cell's rejoin took 10.9 s on real machines, at 500 joins a second for each server. We suspected the listeners' reports of a full network, but the 40 servers had counted only six overruns.
+A server called itself full when its load, times its growth after the loss of a machine, passed 80%. That load included the joins, which neither stay nor grow. So the controller throttled them to hold the load there, and told the doors that it had no seats.
+
+`AudioShare` now takes the joins' part out, by counting work in datagrams. Timing the audio itself would have missed its system calls and the sender threads; waiting for a quiet moment to measure in would not serve a server that starts in a rush.
+Joins instead wait their turn while audio is late, which is forgotten within two rounds and leaves the server's seats on offer. Only the two together were measured.
+
+Simulated: 8,000 listeners of four servers rejoin, 30% on phones, with three frames a datagram as the least. One run each.
+
+| A datagram costs, µs | Audio's share of a core | All hear again, before | After | Worst gap, before and after |
+|---|---|---|---|---|
+| 15 | 50% | 5.3 s | 2.9 s | 349, 339 ms |
+| 20 | 67% | 8.5 s | 4.3 s | 330, 364 ms |
+| 26 | 87% | 12 s | 6.9 s | 346, 364 ms |
+
+`RejoinTest` is a small case of it: 5.0 s before, and 1.8 s after.
+
 ## What is left
 
-- The peak is unchanged. Over half of the worker's time is Bouncy Castle's field arithmetic. A second worker on two cores would raise it, at the cost of the core that is kept for audio; I did not try that.
+- The peak is set by [the curves](cryptography.md#later-native-curves-on-voice-servers). A second worker on two cores would raise it, at the cost of the core that is kept for audio; I did not try that.
 - The benchmark's listeners give up after 5 s, so it does not see those who were told to wait come back. Each return is one more datagram, every 5 to 6 s. A door answers 50,000 a second, and drops the rest.
 - Who gets in is a lottery. Having waited earns nothing.

@@ -62,4 +62,23 @@ Bouncy Castle's ChaCha block function and its Poly1305 itself (df07a2e), and all
 For 330 bytes, the library's stream took 1.10 µs, six calls of its block function 0.72, and the JDK's vectorised cipher 0.33. The JDK's needs new objects for each nonce, and Android 26 lacks it.
 
 That makes two constructions of our own from library primitives, this and the edge's `GcmSealer`. Each is tested against its specification's vectors (RFC 8439 sections 2.4.2 and A.5; cases 1 to 4 of the GCM paper),
-and against the JDK at lengths up to a whole datagram. `GcmSealer` needed no change. [Faster native curves](simulated-listeners.md#the-lag-was-the-order-of-work-not-its-amount) were measured and left out.
+and against the JDK at lengths up to a whole datagram. `GcmSealer` needed no change.
+
+## Later: native curves on voice servers
+
+A join needs one key agreement, one verification (the token, or the receipt in its place) and one signature. They were over half of its cost, and slower still on a server that had just started.
+[Native curves were once left out](simulated-listeners.md#the-lag-was-the-order-of-work-not-its-amount), since it seemed to take two libraries. Conscrypt has all three operations, for x86-64 and arm64 in one jar.
+
+Thread CPU time in µs, warm, on a host with more work than cores, so compare only within the table:
+
+| | X25519 | Ed25519 verify | Ed25519 sign | A join |
+|---|---|---|---|---|
+| Bouncy Castle | 111 | 117 | 59 | 287 |
+| **Conscrypt 2.9.0 (BoringSSL)** | 44 | 80 | 22 | 146 |
+| Amazon Corretto Crypto Provider 2.5.0, with Bouncy Castle's X25519 | 111 | 53 | 25 | 189 |
+
+Neither library's HPKE would do: Bouncy Castle's takes no other curve code, and Conscrypt's has no export-only suite. So `Exchange` spells out the key schedule of RFC 9180, and is tested against Bouncy Castle's at both ends.
+Nothing changed on the wire. The library takes 70 ms to load, so the warm-up thread loads it and then swaps it in. ES256 and RS256 tokens are still checked in Java.
+
+**What is left.** In a profile at 1,000 joins a second, these three operations were 30% of the server's CPU. The voice thread was 39%, over half of it in the kernel: at that rate it is woken for each datagram and each of a worker's results.
+Only a rejoin by ticket would go below the 146 µs. It was not built, and would not help the drills' stampede, whose clients start afresh. The round trips are unchanged.

@@ -1,0 +1,36 @@
+package com.stagecast.relay.system.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RejoinTest {
+    private static final int LISTENERS = 1500;
+
+    /** Audio then takes half of each core at three frames a datagram, and a join about a millisecond. */
+    private static final long DATAGRAM_NS = 60_000;
+
+    @Test
+    void serversDoNotTakeTheCostOfARushForLackOfRoom() {
+        Show show = new Show(Scale.of(1, 3, 1000), 1);
+        List<Phone> before = show.seat(LISTENERS, 20);
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setDatagramCostNs(DATAGRAM_NS));
+        show.run(2000);
+
+        before.forEach(phone -> phone.process.kill());
+        List<Phone> after = IntStream.range(0, LISTENERS)
+                .mapToObj(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20))
+                .toList();
+        int waitedMs = 0;
+        for (; waitedMs < 10_000 && after.stream().anyMatch(phone -> phone.played == 0); waitedMs += 100) {
+            show.run(100);
+        }
+
+        assertThat(waitedMs).isLessThanOrEqualTo(3000);
+    }
+}
