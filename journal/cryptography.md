@@ -80,5 +80,13 @@ Thread CPU time in µs, warm, on a host with more work than cores, so compare on
 Neither library's HPKE would do: Bouncy Castle's takes no other curve code, and Conscrypt's has no export-only suite. So `Exchange` spells out the key schedule of RFC 9180, and is tested against Bouncy Castle's at both ends.
 Nothing changed on the wire. The library takes 70 ms to load, so the warm-up thread loads it and then swaps it in. ES256 and RS256 tokens are still checked in Java.
 
-**What is left.** In a profile at 1,000 joins a second, these three operations were 30% of the server's CPU. The voice thread was 39%, over half of it in the kernel: at that rate it is woken for each datagram and each of a worker's results.
+`bench joins` with the server on one core of the same crowded host, one run of each build with each rate twice. The second build also has [the change to admission](a-flood-of-joins.md#a-rush-is-not-a-full-server), which should not matter at 1,000 a second.
+The rush scatters with the host's load, and proves little.
+
+| | CPU a join at 1,000 a second, µs | Offered 3,000: joins a second | CPU a join, µs |
+|---|---|---|---|
+| Bouncy Castle | 590, 572 | 2,670, 1,660 | 373, 603 |
+| Conscrypt | 440, 410 | 2,773, 2,505 | 339, 382 |
+
+**What is left.** The aim was 200 µs. In a profile at 1,000 joins a second, these three operations were 30% of the server's CPU. The voice thread was 39%, over half of it in the kernel: at that rate it is woken for each datagram and each of a worker's results.
 Only a rejoin by ticket would go below the 146 µs. It was not built, and would not help the drills' stampede, whose clients start afresh. The round trips are unchanged.
