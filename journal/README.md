@@ -38,6 +38,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [When asking for help is the overload](overload-at-the-last-hop.md)
 - [A full network must empty again](a-full-network.md)
 - [Faults when the servers are nearly full](faults-near-capacity.md)
+- [A lost neighbour's burst](a-lost-neighbours-burst.md)
 - [Turning nine in ten away must cost almost nothing](a-flood-of-joins.md)
 
 ## Speed
@@ -48,6 +49,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 - [What an idle cluster does](idling.md)
 - [Ten thousand rooms on real sockets](ten-thousand-rooms.md)
 - [Bundling](bundling.md)
+- [Fewer bytes to each listener](fewer-bytes.md)
 - [Encrypting once for many listeners](encrypting-once.md)
 - [Audio on a core that the JVM also wants](sharing-a-core.md)
 - [A survivor that stands still: audio had starved the compiler](a-survivor-stands-still.md)
@@ -64,6 +66,7 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 ## Running it
 
 - [The canary listens to a real room, with a token that its cell makes](canary.md)
+- [Knowing that the show is on air](on-air.md)
 - [Replacing the cluster key under connected clients](replacing-keys.md)
 - [Credentials that end when what they stand for does](credentials.md)
 - [What rehearsing the operator's work found](rehearsing-operations.md)
@@ -73,11 +76,10 @@ names are those of the commits that it names. [docs/](../docs/) describes the pr
 ## Testing it
 
 - [Judging 60 million frames a second without trusting the relay](the-judge.md)
-- [Knowing that the show is on air](on-air.md)
 - [Whose silence is it: the relay's or the link's](own-link.md)
 - [The simulation, and whether it can find anything](simulation.md)
-- [Fewer bytes to each listener](fewer-bytes.md)
 - [What a simulated listener costs](simulated-listeners.md)
 - [A drill on many hosts with no conductor](drills-on-hosts.md)
 - [An access network for a million simulated listeners](trunks.md)
 - [Climbing from one machine to a full cell](climbing-to-a-cell.md)
+- [The runs of 0.1.0](runs-of-0.1.0.md)

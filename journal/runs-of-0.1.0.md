@@ -1,0 +1,98 @@
+# The runs of 0.1.0
+
+These are the runs behind the figures that [performance.md](../docs/performance.md) marks as measured on 0.1.0, with their commits. All came before [the roll call](roll-call.md) and [trunks](trunks.md).
+
+## Which commit gave which figure
+
+| Figure | Commit |
+|---|---|
+| The final, bundled; at one frame a datagram | 51146c9 with 83d86b2; 19b2091, before a rebase |
+| 500 rooms on one server; the pause in a wave of joins | ac84fde; 8b9d8e8 |
+| Start-up, except the demo and idling, which were later | 935c7a0 |
+| The stampede on one machine; its JVMs' pauses | 875e221; cf3014b |
+| Joins at one voice server; at one directory | c754019; 799e151, on 30 cores |
+| 10,000 rooms; 2,000 rooms | d89ae6c; 799e151 |
+| Fan-out beside Mumble; faults near capacity | b4bf93a; 04e4b85 |
+| The soak | 3f913f9 |
+
+Run in turn with c754019, 69f3693 joined 1,710, 3,014, 2,614 and 2,409 a second at the same four rates. The tag `baseline` idled on 0.65, 0.48 and 0.39 of a core, not side by side with the later build.
+
+## Why the final stopped at 150,000
+
+That run took 141 virtual machines with 690 cores. At that rate the full size needed about 1,100 machines and 5,500 cores. We could rent at most 2,048 cores, and were given 789:
+four requests were refused, and the three that enlarged the cluster were each met in part.
+
+## A full cell's stampede
+
+Each column is one run, and the machines differ, so they do not compare builds. The tenth has four servers with 5,000 listeners each.
+
+| Until the last listener hears (limit 5 s, goal 3 s) | [At 6608c9a](../docs/results/failed/stampede-full-cell-mixed.json) | A tenth of it, at 5f147d8 before a rebase | [At 83d86b2](../docs/results/failed/stampede-full-cell.json), and at 41e3a99 |
+|---|---|---|---|
+| Machines; cores | 102; 488 | 11; 52 | 153; 789 |
+| Listeners on other machines than their servers | 53% | 43% | all |
+| A plain rejoin | 4.3 s | 3.1 s | 2.8 s, 2.6 s |
+| With the directory's leader killed | 4.4 s | 3.4 s | 3.3 s, 3.2 s |
+| With half of the servers replaced by processes started at that moment | **6.8 s;** 95% in 5 s, 99.7% in 6 | 4.95 s | **5.4 s, 9.1 s** |
+| Worst gap of a listener who was back already | 354 ms | 298 ms | 415 ms, **1,740 ms** |
+
+None had a violation or a half-join. **Every run of the full cell fails with half of its servers replaced.** In the latest, each server shared six cores with 2,300 simulated listeners,
+and the new ones opened their ports after 1 to 2 s and then ran cold.
+
+## The other large runs
+
+A run is void when its simulated clients fall 200 ms behind, or one [waits 500 ms for its key exchange](../docs/drills.md#the-report). That wait was 20 ms in the bundled final that passed, and
+299 to 410 ms in the others. [The journal](climbing-to-a-cell.md) has the causes, and more runs of the stampede.
+
+| Scenario | Listeners; how many crossed the network | Commit | Result |
+|---|---|---|---|
+| The final's sequence, bundled | 240,000; all | 2377208 | The machines were out of CPU and network from about 185,000: 96.5% delivered, gaps of 10 s; void ([report](../docs/results/failed/final-240k.json)) |
+| The same | 200,000; all | 19b2091 | The slowest listeners' machines fell 1.5 s behind: 99.996% delivered, a gap of 1 s; void ([report](../docs/results/failed/final-200k.json)) |
+| The same | 150,000; all | 2f3aabb | **Failed:** after the rejoin one phone had a gap of 2.2 s, and one took 16.8 s to hear. 83d86b2 changed the SDK for it ([report](../docs/results/failed/final-150k.json)) |
+| The same, one frame a datagram | 100,000; 9,484 | d9dd233 | Met every limit, but the cluster was started too late; void |
+| The same, bundled | 100,000; all | ced1b51 | Passed: gap 413 ms. One cell missed 3,805 frames while a broker was replaced, for a cause that we did not find |
+| The same | 30,000; all | bae5a57 | Passed: gap 402 ms, no frame lost |
+| The same | 100,000; all | 28320d2 | Failed: a gap of 920 ms on a lossy link after a voice server was killed. |
+| `final-one-cell.toml` | 200,000; 113,159 | cda0701 | Filled in 59 s at p99 80 ms, and held through the hand-off and all six faults with gaps up to 421 ms. **Failed in the rejoin,** and void: 162,000 were seated after 13 s |
+| The same | 200,000; almost none | bae5a57 | Failed from the killed voice server on, whose listeners filled their one host's network; void |
+| `stampede-full-cell.toml` | 200,000; none | 9abe46d, ced1b51 | Filled at p99 61 ms. **One rejoin took 13 s, and two were unfinished after 20 s,** with 700 to 1,300 joins unanswered for over 10 s; void |
+| The same | 200,000; all | 9abe46d | The listeners' network saturated at 195,000, and did not recover; void |
+| The same, on hosts of 6 cores | 200,000; a third, and 6% | 6264470 | Out of CPU at 130,000 and 145,000; void |
+| One cell of five servers, with a rejoin | 25,000; 19,914 | 8dd6dd4 | The rejoin took 11 s; void |
+| `six-cells.toml`, one frame a datagram, listeners on two hosts | 12,000; all | 18ec5cf | Their network saturated, and half arrived; void |
+
+## Browsers
+
+One voice server on one core of a shared machine, at one frame a packet for 20 s, in turns with MediaMTX 1.17.1 on the same core. The rounds are from 850380c, and the row with standbys from 653f15b.
+
+| Server | Listeners | Runs that held | CPU a delivery, µs | p99, ms |
+|---|---|---|---|---|
+| Stagecast, WHEP | 2,500 | 3 of 3, with every frame | 7.9, 7.9, 7.5 | 41, 46, 33 |
+| MediaMTX, WHEP | 800 | 2 of 3 | 23.6, 23.2, 23.8 | 127, 33, 90 |
+| | 900 | 1 of 3 | 22.0, 22.1, 21.7 | 97, 165, 286 |
+| | 1,000 | 0 of 3 | 20.0, 20.0, 20.0 | 329, 306, 174 |
+| Stagecast, WHEP, standing by for as many again (`--standbys`) | 1,500 | 1 of 1 | 9.0 | 22 |
+
+Two more rounds at 51146c9 agree: ours held 2,500 in both (p99 26 and 22 ms), and MediaMTX 900 in one. In earlier series MediaMTX held 900 three times in a row, and 1,100 once in six runs.
+
+With `--listeners 1000 --wave 1000 --seconds 22`, a thousand more players shake hands on the same core while the first thousand are measured:
+
+| The process | Runs | The wave takes, s | The seated get | Their p99, ms | Their latest frame, ms |
+|---|---|---|---|---|---|
+| may raise priorities, at 653f15b | 3 | 17, 26, 15 | every frame | 19, 24, 17 | 38, 54, 40 |
+| the same, in two earlier runs of 25 s | 2 | 19, 18 | every frame | 22, 31 | 42, 211 |
+| may not, at 79427e6 | 1 | 19 | every frame | 22 | 40 |
+
+## The soak's visitors
+
+[soak.md](soak.md#who-heard-nothing) explains these.
+
+| Heard nothing | Killed just then | Last seen | Visits |
+|---|---|---|---|
+| websocket | its own server | ConnectException | 10 |
+| websocket | its own server | refused: overloaded | 1 |
+| websocket | none | refused: overloaded | 7 |
+| whep | cell-2-2 | sent elsewhere | 1 |
+| whep | core-3 | sent elsewhere | 1 |
+| whep | its own server | ConnectException | 7 |
+| whep | its own server | IOException | 1 |
+| whep | none | sent elsewhere | 4 |
