@@ -2,6 +2,7 @@
 
 One note for each decision: the problem, what was tried, what it measured, and why one way won. A note's figures and class
 names are those of the commits that it names. [docs/](../docs/) describes the product as it is now.
+The failover and the overload control of 0.1.0, which several notes tune, were replaced by [the roll call and one controller](roll-call.md).
 
 ## The shape
 

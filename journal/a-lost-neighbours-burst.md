@@ -53,9 +53,9 @@ The slow datagrams then read as a jam, which held the next cover back for 2 s. A
 
 ## Which runs count
 
-The reviewer fixed the rule before seeing results: one commit; for each mode the stairs and three drills; a run counts if it is not void and its load is 75% or more; a failure is excused only above 88%, at most twice; three of three must pass.
+The rule was fixed before any result was seen: one commit; for each mode the stairs and three drills; a run counts if it is not void and its load is 75% or more; a failure is excused only above 88%, at most twice; three of three must pass.
 
-The first two runs failed while the host withheld 60 and 126 core-seconds, in bursts across all cores. A second reviewer ruled that they stand, and allowed this, written down before any run under it:
+The first two runs failed while the host withheld 60 and 126 core-seconds, in bursts across all cores. They stand. The rule was then widened as follows, in writing and before any run under it:
 
 - In the first series, a pass with over 10 core-seconds withheld counts only if its load, less a seventeenth of that figure, is 75 or more.
 - A mode whose counted failures all had over 10 withheld gets one second series, with nothing changed and no pass carried over. There is no third.
@@ -63,7 +63,7 @@ The first two runs failed while the host withheld 60 and 126 core-seconds, in bu
 - No run that is not void may pass 500 ms or show a violation. Every run is published.
 
 The bundled drills then ran at 90 to 91% of a core, and half of them failed. The tool drilled at 100% of the stairs' figure because that figure used to stop well short of a full core, and with `Stagger` it no longer does.
-After those failures a third reviewer allowed AF_XDP one series at 90% of its figure, 57,456 listeners. Any failure that is not void fails the mode. A pass counts if its load, less a seventeenth of what was withheld, is 78 or more,
+After those failures the rule was changed again, to allow AF_XDP one series at 90% of its figure, 57,456 listeners. Any failure that is not void fails the mode. A pass counts if its load, less a seventeenth of what was withheld, is 78 or more,
 and there is one replacement. UDP stayed at 100%.
 
 ## What came of it

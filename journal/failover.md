@@ -1,5 +1,7 @@
 # Who notices that a voice server is gone
 
+This is the design of 0.1.0. [The roll call](roll-call.md) has replaced it.
+
 The goal is a gap of 100 ms on a 20 ms link, also for a server that is deaf, mute or stalling. We built three ways.
 Simulation, one seed, 6 listeners, 2 servers; `Comparisons` at e873d35.
 
@@ -32,7 +34,7 @@ whether it hears. Adding the second way to the first would cut the far gap, and 
 
 ## Tests that had been loosened
 
-A second person checked each change at ced1b51, in the simulation.
+Each change was checked again at ced1b51, in the simulation.
 
 - **Lopsided delay, 390 to 370 ms.** This hid a real price. Since the SDK stops at 380 ms, and must count the 5 ms uplink
   into a frame's age, a downlink of 370 ms plays everything and one of 375 ms or more plays nothing. The 390 ms case is

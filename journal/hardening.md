@@ -1,7 +1,7 @@
 # Reading the code as a hostile client would
 
 The relay had tests for replays and amplification on the links between nodes, for the API's tokens, and fuzz tests for about half of its
-parsers. This round read every path that a client can reach, asked of each what it sends to an address that has proved nothing, what it keeps,
+parsers. We read every path that a client can reach, asked of each what it sends to an address that has proved nothing, what it keeps,
 and what it believes, and then wrote tests that find their own subjects.
 
 ## What was wrong

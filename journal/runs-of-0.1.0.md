@@ -14,6 +14,8 @@ These are the runs behind the figures that [performance.md](../docs/performance.
 | 10,000 rooms; 2,000 rooms | d89ae6c; 799e151 |
 | Fan-out beside Mumble; faults near capacity | b4bf93a; 04e4b85 |
 | The soak | 3f913f9 |
+| The cells' rehearsals: the first four; the last two; the second runs | 9daa345; f78f5ee; 799e151 |
+| The replicas' torture | bccd4d0 |
 
 Run in turn with c754019, 69f3693 joined 1,710, 3,014, 2,614 and 2,409 a second at the same four rates. The tag `baseline` idled on 0.65, 0.48 and 0.39 of a core, not side by side with the later build.
 
