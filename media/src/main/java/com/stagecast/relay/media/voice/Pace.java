@@ -62,6 +62,7 @@ public final class Pace {
     private long lastWaitNs;
     private long lastQueueNs;
     private long roundNs;
+    private boolean roundWasHeldUp;
     private long raisedNs;
     private long calmSinceNs;
     private long overrunNs = Long.MIN_VALUE / 2;
@@ -154,6 +155,11 @@ public final class Pace {
      */
     void adapt(double newCpu, long queueNs, double growth, long timeNs) {
         long elapsedNs = Math.min(timeNs - nowNs, ROUND_NS);
+        if (isLate(elapsedNs) && !roundWasHeldUp) {
+            // The process stood still. Its round starts again, or the one backlog would count as two late rounds.
+            roundWasHeldUp = true;
+            roundNs = timeNs;
+        }
         nowNs = timeNs;
         cpu = newCpu;
         load += (cpu - load) * (double) elapsedNs / (2 * ROUND_NS);
@@ -248,6 +254,7 @@ public final class Pace {
         lastQueueNs = queueNs;
         waitNs = 0;
         rush = false;
+        roundWasHeldUp = false;
         roundNs = nowNs;
     }
 
