@@ -1,0 +1,42 @@
+package com.stagecast.relay.media.voice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private final Pace pace = new Pace(new Counters(), new VoiceOptions(1));
+    private long nowNs = Timing.SECOND;
+
+    @Test
+    void theBacklogOfOneStallRaisesNoBundle() {
+        steps(20, 20, 10);
+
+        steps(1, 300, 285);
+        steps(1, 20, 310);
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(pace.cycle()).isOne();
+            steps(1, 20, 10);
+        }
+    }
+
+    @Test
+    void aServerThatIsHeldUpAllTheTimeBundles() {
+        steps(20, 20, 10);
+
+        steps(5, 60, 80);
+
+        assertThat(pace.cycle()).isGreaterThan(1);
+    }
+
+    private void steps(int count, int apartMs, int waitMs) {
+        for (int i = 0; i < count; i++) {
+            nowNs += apartMs * Timing.MS;
+            pace.onWait(waitMs * Timing.MS);
+            pace.adapt(0.7, 0, 1, nowNs);
+        }
+    }
+}
