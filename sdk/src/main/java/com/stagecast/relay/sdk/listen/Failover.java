@@ -33,6 +33,7 @@ final class Failover {
     private final Backoff backoff;
     private State state = State.TRUSTING;
     private long lookedNs;
+    private long enteredNs;
     private long askAtNs;
     private long mayAskNs;
     private long answerNs;
@@ -136,6 +137,7 @@ final class Failover {
     private void enter(State next) {
         if (next != state) {
             state = next;
+            enteredNs = lookedNs;
             askAtNs = next == State.COMPARING ? askedUntilNs - COVER_NS + RENEW_NS : mayAskNs;
             leadNs = next == State.TRUSTING ? 0 : leadNs;
             limps &= next != State.TRUSTING;
@@ -143,11 +145,16 @@ final class Failover {
         }
     }
 
+    /** On a lossy link the request has to go just after a burst ends, or the wait adds to the gap. */
+    private long longestWaitNs(long nowNs) {
+        return answerNs == 0 && nowNs - enteredNs < COVER_NS ? TRIAL_NS / 6 : Backoff.LONGEST_NS;
+    }
+
     private void ask(Standby standby, Mark played, long nowNs) {
         if (nowNs >= askAtNs) {
             standby.send(new Request.Cover(played, nowNs));
             askedUntilNs = nowNs + COVER_NS;
-            mayAskNs = state == State.ASKING ? backoff.nextNs(answerNs, nowNs) : mayAskNs;
+            mayAskNs = state == State.ASKING ? backoff.nextNs(answerNs, longestWaitNs(nowNs), nowNs) : mayAskNs;
             askAtNs = state == State.ASKING ? mayAskNs : nowNs + RENEW_NS;
         }
     }

@@ -386,7 +386,8 @@ public final class ListenerMachine implements Machine {
             failover.onServerLosing();
         }
         boolean busy = server != null && server.heard.isBusy(nowNs);
-        failover.expectAnswersWithin(busy ? Backoff.LONGEST_NS : gate.isLossy(nowNs) ? 0 : Failover.TRIAL_NS / 4);
+        boolean unsteady = gate.isLossy(nowNs) || (server != null && server.heard.isUnsteady());
+        failover.expectAnswersWithin(busy ? Backoff.LONGEST_NS : unsteady ? 0 : Failover.TRIAL_NS / 4);
         Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
         Failover.Grade coverGrade = cover.grade(server == null ? cover : server.heard, nowNs);
         return Math.min(dueNs, failover.step(grade, coverGrade, moving || server == null, standby, gate.mark(), nowNs));

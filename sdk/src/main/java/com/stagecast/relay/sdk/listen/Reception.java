@@ -11,8 +11,8 @@ final class Reception {
     /** On a clean link of up to 20 ms: a 35 ms promise, this, and a round trip to the standby come to 80 ms. */
     private static final long LEAST_SLACK_NS = 25 * Timing.MS;
 
-    /** The wait and the round trip to the standby fit in this, which leaves 100 of the promised 500 ms for jitter. */
-    private static final long LONGEST_DETOUR_NS = 400 * Timing.MS;
+    /** The wait and the round trip to the standby fit in this, which leaves 110 of the promised 500 ms for jitter and a lost request. */
+    private static final long LONGEST_DETOUR_NS = 390 * Timing.MS;
 
     /** The cell notices a death without us, so a nearly full server can be given this much, rather than all ask for help. */
     private static final long HICCUP_NS = 60 * Timing.MS;
@@ -82,6 +82,11 @@ final class Reception {
 
     boolean isUnasked() {
         return unasked;
+    }
+
+    /** Whether the link has shown loss or jitter, so that it is waited for longer, and asked through more often. */
+    boolean isUnsteady() {
+        return overdueNs != Long.MAX_VALUE;
     }
 
     boolean isTight() {

@@ -48,6 +48,7 @@ class FailoverTest implements Failover.Standby {
 
     @Test
     void coverIsAskedForAtOnceAndThenLessAndLessOften() {
+        failover.expectAnswersWithin(25 * Timing.MS);
         assertThat(after(1, FAILING, FAILING)).isEqualTo(State.ASKING);
         assertThat(sent).singleElement().isInstanceOf(Request.Cover.class);
 
@@ -56,6 +57,15 @@ class FailoverTest implements Failover.Standby {
         sent.clear();
         after(3000, FAILING, FAILING);
         assertThat(sent).hasSize(5);
+    }
+
+    @Test
+    void onALossyLinkCoverIsAskedForSteadilyForASecond() {
+        after(1000, FAILING, FAILING);
+        assertThat(sent).hasSizeBetween(23, 26);
+        sent.clear();
+        after(2000, FAILING, FAILING);
+        assertThat(sent).hasSizeLessThan(10);
     }
 
     @Test
