@@ -58,6 +58,24 @@ An echo of the bridge's own clock proves both directions and an empty socket at 
 - **Shedding for want of CPU threw frames away for nothing,** since a datagram costs the same with eight small frames as with six. Servers asked for a third too much played 92%; keeping the frames, over 95%.
 - **Asking everybody for reports** is too slow at one ping in 3 s, and asking only those in trouble is biased. The panel is 24 listeners that the server draws.
 
+## How long a phone waits for a mute server
+
+The cell cannot see a mute server, so the listener asks. Waiting less keeps the promise, and has standbys play for every long burst. `phones-deaf-then-mute` and `no-fault`, with bursts in packets and in time:
+
+| The wait and round trip, and the repeats | Runs over 500 ms | Standbys' share with no fault |
+|---|---|---|
+| 400 ms, growing repeats | 21 of 50 | 0.5%, 0.8% |
+| 350 ms, a repeat every 42 ms for a second | 0 of 12 | 1.0%, 1.4% |
+| 365 ms, and the cover ends as soon as the server is heard | 2 of 20 | 0.8%, 1.2% |
+| 390 ms, steady repeats | 3 of 28 | 0.4%, 0.9% |
+| **The same, also on links that have shown only jitter** | 1 of 50 | 0.7%, 1.0% |
+
+Not tried: a standby that sees many listeners of one server ask could start the rest unasked, which would help far listeners and need no shorter wait.
+
+## Size
+
+Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen` fell from 198 to about 155. We had hoped to lose half.
+
 ## Wrong guesses
 
 - We expected the unasked start to remove the burst. It moved it: claims, and the handshakes with new standbys, cost about seven datagrams a listener, and toppled survivors at 118% load (709 ms). A server that is over 70% full now says so, and claims are spread over a second.
