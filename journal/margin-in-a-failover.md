@@ -86,4 +86,4 @@ It also refused to let a drill shrink when its load is high. It wrote these chan
 - A drill that is set aside only for a load over 95% undoes one enlargement. With none to undo, the second such drill brings fresh stairs, once.
 - The series may be resumed at the same commit, with every result and capacity kept.
 
-[The manual](../docs/performance.md#faults-near-capacity) has its runs.
+[The runs of 0.1.0](runs-of-0.1.0.md#faults-near-capacity) has its runs.

@@ -98,3 +98,73 @@ With `--listeners 1000 --wave 1000 --seconds 22`, a thousand more players shake 
 | whep | its own server | ConnectException | 7 |
 | whep | its own server | IOException | 1 |
 | whep | none | sent elsewhere | 4 |
+
+## Against the baseline, and on four cores
+
+The tag `baseline` is commit 9abe46d, which already had bundling, sender threads and AF_XDP. These are three alternating runs of each commit on an otherwise idle machine of 32 cores, several rows at once on separate cores.
+Ratios are of CPU, b4bf93a over `baseline`. The cores' busy time was within 5% of the CPU.
+
+| `bench fanout --seconds 8` | Frames a datagram | `baseline`: CPU; runs held | b4bf93a: CPU; runs held | Ratios |
+|---|---|---|---|---|
+| `--listeners 3000 --frames-per-datagram 1` | 1 | 6.54, 5.80, 6.31; two | 6.50, 6.66, 6.48; two | 0.99, 1.15, 1.03 |
+| `--listeners 10500 --frames-per-datagram 1`, four cores | 1 | 6.67, 6.13, 6.27; all | 6.13, 6.54, 6.96; all | 0.92, 1.07, 1.11 |
+| `--listeners 5000 --standbys --frames-per-datagram 3` | 3 | 2.43, 2.52, 2.42; all | 2.26, 2.48, 2.38; all, on at most 0.62 of the core | 0.93, 0.98, 0.98 |
+| `--listeners 2500 --standbys --transport xdp --frames-per-datagram 1` | 1 | 5.15, 5.02, 5.09; all | 5.17, 5.14, 4.83; all | 1.00, 1.02, 0.95 |
+| `--listeners 12000 --transport xdp --frames-per-datagram 3 --shared-sockets` | 3 | 1.37, 1.11, 1.08; two | 1.17, 1.19, 1.23; all, on at most 0.74 of the core | 0.85, 1.08, 1.14 |
+| the fourth row with `--send-only` | 1 | 1.89, 1.97, 1.94 | 2.05, 2.15, 2.16 | 1.09, 1.09, 1.11 |
+
+**A delivery is no cheaper than at the baseline.** The last row's difference did not recur in six more runs of each: 1.77 to 1.91 µs, and 1.63 to 1.99 at 3baf0db. Four cores held 3.5 times as many listeners as one, on 0.81 to 0.91 of each core, where the one was full.
+The row of 12,000 has no standbys, and shared sockets are cheaper to deliver to.
+
+With `--standbys --warm-up 20` as well, and 15 cores for the 24,000 clients, one core held 12,000 listeners at three frames a datagram in three runs of three at ac84fde. It took 0.85, 0.80 and 0.75 of the core
+(1.42, 1.33 and 1.25 µs a delivery), with p99 at most 58 ms. A socket for each listener has not been shown at that size, since one process cannot open so many.
+
+## Faults near capacity
+
+```sh
+tools/capacity/run udp 1 26000    # and xdp 3 78000, xdp 1 32000, udp 3 66000
+```
+
+Six voice servers have a core each, and 26 more cores run the other nodes and the listeners, whose round trips are 4 to 20 ms. The tool [measures each mode's capacity](../docs/drills.md#voice-servers-at-a-known-load) and then drills at 80% of it, or 90% with bundling.
+The goals are a gap of 100 ms, or 200 ms with bundling, and no frame lost. **0.1.0 has shown them in one mode of four.** No counted run failed, but the host was seldom quiet enough for one to count.
+
+| Mode | Result, by [a rule](margin-in-a-failover.md#which-runs-count) that asks for three counted passes and no counted failure | Worst gap: counted; of all runs | Listeners; in the last series |
+|---|---|---|---|
+| UDP, 1 frame | **Met** | 90; 90 ms | 14,976; 19,840 |
+| AF_XDP, 1 frame | Not shown: two counted passes | 91; 119 ms | 19,456; 22,848 |
+| UDP, 3 frames | Not shown: two counted passes | 158; 274 ms | 45,144; 46,656 |
+| AF_XDP, 3 frames | Not shown: none of five stairs was usable, so it was not drilled | | none; 57,456 |
+
+These are all such runs, measured on 0.1.0, in 65 minutes on a shared virtual AMD EPYC machine. None had a violation. The rule's sizing and the rig's client threads were changed after [two series had failed](a-survivor-stands-still.md#which-runs-count).
+The capacities are 3 to 25% under those of an earlier day, and we do not know how much of that is the host.
+Load is the servers' cores' busy time before the first voice fault. "Withheld" is core-seconds that the host took during the run, and counts as load. "Lag" is how far the simulated clients fell behind.
+
+| Path, frames asked | Listeners | Frames a datagram | Load | Withheld | Lag, ms | Gap in ms: broker, bridge, server paused, server lost | Worst gap | Frames lost | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| UDP, 1: stairs | 19,760 | | | 28 | | | | | not used |
+| AF_XDP, 3: stairs | 56,160 | | | 16 | | | | | not used |
+| AF_XDP, 1: stairs | 24,320 | | | 12 | | | | | used |
+| AF_XDP, 1 | 19,456 | 1.02 | 87% | 21 | 28 | 54, 47, 98, 93 | 98 | 0 | passed, set aside |
+| AF_XDP, 1 | 19,456 | 1.02 | 85% | 26 | 23 | 52, 49, 100, 88 | **100.1** | 0 | failed, set aside |
+| AF_XDP, 1 | 19,456 | 1.01 | 78% | 12 | 26 | 50, 40, 95, 91 | 95 | 0 | passed, set aside |
+| UDP, 3: stairs | 44,880 | | | 72 | | | | | not used |
+| UDP, 1: stairs | 18,720 | | | 44 | | | | | not used |
+| AF_XDP, 3: stairs | 56,160 | | | 66 | | | | | not used |
+| AF_XDP, 1 | 19,456 | 1.01 | 78% | 1 | 28 | 44, 39, 88, 90 | 90 | 0 | passed, counted |
+| UDP, 3: stairs | 42,240 | | | 136 | | | | | not used |
+| UDP, 1: stairs | 18,720 | | | 13 | | | | | used |
+| UDP, 1 | 14,976 | 1.01 | 83% | 4 | 29 | 45, 43, 87, 88 | 88 | 0 | passed, counted |
+| UDP, 1 | 14,976 | 1.01 | 86% | 6 | 36 | 53, 49, 89, 88 | 89 | 0 | passed, counted |
+| UDP, 1 | 14,976 | 1.02 | 88% | 4 | 35 | 56, 49, 90, 88 | 90 | 0 | passed, counted |
+| AF_XDP, 3: stairs | 56,160 | | | 19 | | | | | not used |
+| AF_XDP, 1 | 19,456 | 1.00 | 84% | 6 | 279 | 63, 52, 93, 119 | **119** | 0 | void, set aside |
+| UDP, 3: stairs | 28,866 | | | 101 | | | | | not used |
+| AF_XDP, 3: stairs | 53,040 | | | 46 | | | | | not used |
+| AF_XDP, 1 | 19,456 | 1.01 | 83% | 4 | 36 | 50, 41, 91, 88 | 91 | 0 | passed, counted |
+| UDP, 3: stairs | 50,160 | | | 2 | | | | | used |
+| UDP, 3 | 45,144 | 3.14 | 86% | 2 | 31 | 117, 141, 153, 152 | 153 | 0 | passed, counted |
+| UDP, 3 | 45,144 | 3.12 | 83% | 2 | 41 | 110, 83, 128, 158 | 158 | 0 | passed, counted |
+| UDP, 3 | 45,144 | 3.32 | 88% | 40 | 280 | 112, 107, 152, 148 | **274** | 0 | void, set aside |
+| AF_XDP, 3: stairs | 53,040 | | | 72 | | | | | not used |
+
+In a cell of six, a lost server takes the others from 80% to 96%; in a cell of forty it would be 82%. The journal has [where the time goes](margin-in-a-failover.md).
