@@ -27,6 +27,20 @@ Each member judged a drain on its own, so two could each count on the other's ce
 A wrong guess: that a server's own `fed` shows whether its cell works. One with no listeners subscribes to nothing, and said `fed` with both bridges dead. The test caught it,
 and a cell now also needs a bridge that the registry hears.
 
+## A drain and an assignment at once
+
+A room could be assigned to a cell while that cell was drained, and both passed.
+
+| Option | Why not, or why |
+|---|---|
+| Treat an assignment as one more drain | A backend that assigns thousands of rooms would get one through at a time, and would starve every drain meanwhile |
+| Have a drain lock assignments out until it is decided | The lock would need a lease, and would have to survive a change of leader |
+| **Assignments pass the same gate, together. A drain is judged again only if it would now shut out a room that was assigned since** | Chosen. Any other pair gives what "drain, then assign" would have given |
+
+An assignment costs one more round of the log. The room in question counts as having listeners, since asking again could go on for ever. So an empty room can get a drain refused, and the retry passes.
+
+The test found a second hole that needed no race. Just after an assignment, the room's new cell has none of its listeners yet, so the room passed for empty. Listeners in any cell now count.
+
 ## The floor after a restore
 
 Keeping the holder whom running nodes know would spare the room a silence. But a node that was cut off knows an old holder just as firmly, and the registry cannot tell which.

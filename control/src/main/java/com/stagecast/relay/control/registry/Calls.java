@@ -20,10 +20,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * The requests that this member has taken. Each is offered to the leader until this member itself applies it, and is
@@ -48,7 +47,7 @@ final class Calls {
 
     /** The way to whichever member leads. */
     interface Leader {
-        /** The version is that of this member's catalog, by which a withdrawal was judged. */
+        /** The version is that of this member's catalog, by which the write was judged. */
         void offer(Command command, long version);
     }
 
@@ -58,12 +57,10 @@ final class Calls {
         final Consumer<Answer<Object>> done;
         long offerAtNs;
 
-        /** What the cells said, if it is a withdrawal that must be judged again when another gets in first. */
-        @Nullable
-        Map<String, List<CellRecords.Server>> servers;
+        /** Opens or refuses a write that the {@link Turnstile} guards. It runs again when another gets in first. */
+        Runnable judgement = () -> {};
 
-        Set<Long> liveRooms = Set.of();
-        long judgedAtVersion;
+        long judgedAtVersion = Turnstile.UNJUDGED;
 
         Open(Command.Awaited command, long deadlineNs, Consumer<Answer<Object>> done) {
             this.command = command;
@@ -100,45 +97,49 @@ final class Calls {
         Command.Call call = new Command.Call(env.random().nextLong(), id, env.wallMs(), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
         if (write instanceof Write.AssignCells assign) {
-            judge(call, open, () -> assign(assign, open));
+            judge(open, () -> assign(assign, open));
         } else if (write.withdraws() && !(write instanceof Write.Drain drain && drain.force())) {
-            judge(
-                    call,
-                    open,
-                    () -> LiveRooms.among(DrainRules.roomsAtRisk(state.catalog(), write), survey, live -> {
-                        open.liveRooms = live;
-                        survey(open);
-                    }));
+            judge(open, () -> withdraw(write, open));
         } else {
             open(open);
         }
     }
 
-    /** A retry of a write that was made is not judged, since it must get its first answer again. */
-    private void judge(Command.Call call, Open open, Runnable judgement) {
+    private void judge(Open open, Runnable judgement) {
+        open.judgement = judgement;
         catchUp(caughtUp -> {
-            try {
-                if (caughtUp instanceof Answer.Failed<Object>) {
-                    finish(open, caughtUp);
-                } else if (state.hasAnswered(call.requestId())) {
-                    open(open);
-                } else {
-                    judgement.run();
-                }
-            } catch (RefusedException e) {
-                finish(open, e.toAnswer());
+            if (caughtUp instanceof Answer.Failed<Object>) {
+                finish(open, caughtUp);
+            } else {
+                judgeNow(open);
             }
         });
+    }
+
+    /** A retry of a write that was made is not judged, since it must get its first answer again. */
+    private void judgeNow(Open open) {
+        try {
+            if (open.command instanceof Command.Call call && state.hasAnswered(call.requestId())) {
+                open.judgedAtVersion = Turnstile.UNJUDGED;
+                open(open);
+            } else {
+                open.judgement.run();
+            }
+        } catch (RefusedException e) {
+            finish(open, e.toAnswer());
+        }
     }
 
     private void assign(Write.AssignCells write, Open open) {
         Room room = state.catalog().room(write.room());
         if (room == null || !DrainRules.shutsOut(state.catalog(), write)) {
+            open.judgedAtVersion = state.catalog().version();
             open(open);
             return;
         }
         survey.<Long>ask(_ -> new Question.Count(room.id()), counts -> {
             if (counts.byCell().values().stream().allMatch(listeners -> listeners == 0)) {
+                open.judgedAtVersion = Turnstile.UNJUDGED; // no further drain makes it worse
                 open(open);
             } else {
                 String why = "the room has listeners, and every cell that it would have is drained. Undrain one first";
@@ -147,33 +148,26 @@ final class Calls {
         });
     }
 
-    private void survey(Open open) {
-        survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
-            open.servers = replies.byCell();
-            if (!isRefused(open)) {
-                open(open);
-            }
+    /** A room that is assigned while the cells are asked, or later, counts as having listeners. */
+    private void withdraw(Write<?> write, Open open) {
+        long askedAt = state.catalog().version();
+        LiveRooms.among(DrainRules.roomsAtRisk(state.catalog(), write), survey, live -> {
+            Predicate<Room> isLive = room -> live.contains(room.id()) || state.isAssignedSince(room, askedAt);
+            survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
+                open.judgement = () -> {
+                    new DrainRules(state.catalog(), voters, replies.byCell(), isLive).check(write);
+                    open.judgedAtVersion = state.catalog().version();
+                    open(open);
+                };
+                judgeNow(open);
+            });
         });
     }
 
-    /** Judges a withdrawal unless that was done after the last one, and answers it if it is refused. */
-    private boolean isRefused(Open open) {
-        boolean judged = open.judgedAtVersion > 0 && open.judgedAtVersion >= state.lastWithdrawal();
-        if (judged
-                || open.servers == null
-                || !(open.command instanceof Command.Call call)
-                || state.hasAnswered(call.requestId())) {
-            return false;
-        }
-        try {
-            new DrainRules(state.catalog(), voters, open.servers, open.liveRooms).check(call.write());
-            open.judgedAtVersion = state.catalog().version();
-            open.offerAtNs = 0;
-            return false;
-        } catch (RefusedException e) {
-            finish(open, e.toAnswer());
-            return true;
-        }
+    private boolean isOvertaken(Open open) {
+        return open.judgedAtVersion != Turnstile.UNJUDGED
+                && open.command instanceof Command.Call call
+                && DrainRules.isOvertaken(state, call.write(), open.judgedAtVersion);
     }
 
     /** Succeeds once this member has every write that was acknowledged before now. */
@@ -240,7 +234,10 @@ final class Calls {
                     .values()
                     .removeIf(call ->
                             expires(call, now, Problem.UNAVAILABLE, "no majority of the registry answered in time"));
-            unapplied.values().removeIf(this::isRefused);
+            for (Open call : unapplied.values().stream().filter(this::isOvertaken).toList()) {
+                unapplied.remove(call.command.nonce());
+                judgeNow(call);
+            }
             atBarrier.removeIf(waiting -> expires(
                     waiting.call,
                     now,
@@ -266,7 +263,8 @@ final class Calls {
 
     private void offer(Open call) {
         call.offerAtNs = env.nowNs() + OFFER_AGAIN_NS;
-        leader.offer(call.command, state.catalog().version());
+        // It has just been judged, or found not to be overtaken.
+        leader.offer(call.command, Math.max(call.judgedAtVersion, state.catalog().version()));
     }
 
     private boolean expires(Open call, long now, Problem problem, String message) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -24,12 +26,12 @@ final class DrainRules {
 
     private final Catalog catalog;
     private final Set<String> bridged;
-    private final Set<Long> liveRooms;
+    private final Predicate<Room> isLive;
     private final Map<String, Server> reports = new HashMap<>();
 
     /** A server that its own cell did not report counts as not working. */
-    DrainRules(Catalog catalog, Voters voters, Map<String, List<Server>> serversByCell, Set<Long> liveRooms) {
-        this.liveRooms = liveRooms;
+    DrainRules(Catalog catalog, Voters voters, Map<String, List<Server>> serversByCell, Predicate<Room> isLive) {
+        this.isLive = isLive;
         bridged = catalog.nodes(Role.BRIDGE).stream()
                 .filter(bridge -> voters.isHeard(bridge.name()))
                 .map(Node::cell)
@@ -65,7 +67,20 @@ final class DrainRules {
 
     /** A room's listeners move to its new cells at once, so if it has any, one of those must be open to them. */
     static boolean shutsOut(Catalog catalog, Write.AssignCells write) {
-        return !write.cells().isEmpty() && write.cells().stream().allMatch(cell -> isDrained(catalog, cell));
+        return areDrained(catalog, write.cells(), List.of());
+    }
+
+    /** Whether a withdrawal would take the last open server from a room that has these cells. */
+    static boolean shutsOut(Catalog catalog, Write<?> withdrawal, List<String> cells) {
+        return areDrained(catalog, cells, targets(catalog, withdrawal)) && !areDrained(catalog, cells, List.of());
+    }
+
+    /** Whether a withdrawal or an assignment must be judged again, since one that bears on it came after this version. */
+    static boolean isOvertaken(RegistryState state, Write<?> write, long version) {
+        return state.lastWithdrawal() > version
+                || roomsAtRisk(state.catalog(), write).stream()
+                        .anyMatch(room -> state.isAssignedSince(room, version)
+                                && shutsOut(state.catalog(), write, room.cells()));
     }
 
     /** Throws {@link RefusedException}. */
@@ -103,7 +118,7 @@ final class DrainRules {
             return;
         }
         for (Room room : catalog.rooms().values()) {
-            if (liveRooms.contains(room.id())
+            if (isLive.test(room)
                     && room.allows(cell)
                     && open.stream().noneMatch(room::allows)) {
                 throw conflict("room \"" + room.name() + "\" has no other cell that works and takes listeners."
@@ -138,9 +153,14 @@ final class DrainRules {
         return node != null && node.has(Role.VOICE) && node.drainByMs() == 0 ? List.of(node) : List.of();
     }
 
-    private static boolean isDrained(Catalog catalog, String cell) {
+    private static boolean areDrained(Catalog catalog, List<String> cells, List<Node> leaving) {
+        return !cells.isEmpty() && cells.stream().allMatch(cell -> isDrained(catalog, cell, leaving));
+    }
+
+    private static boolean isDrained(Catalog catalog, String cell, List<Node> leaving) {
         List<Node> servers = catalog.nodes(Role.VOICE, cell);
-        return !servers.isEmpty() && servers.stream().noneMatch(server -> isOpen(catalog, server));
+        return !servers.isEmpty()
+                && servers.stream().noneMatch(server -> isOpen(catalog, server) && !leaving.contains(server));
     }
 
     private static boolean isOpen(Catalog catalog, Node server) {

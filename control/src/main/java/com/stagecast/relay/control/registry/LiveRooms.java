@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Finds which of some rooms may have listeners. A room counts unless each of its cells has said that it has none. */
+/**
+ * Finds which of some rooms may have listeners. A room counts unless each of its cells has said that it has none, and no
+ * other has any who are yet to move.
+ */
 final class LiveRooms {
     /** Each room takes a question to the cells, and this many are open at once. */
     private static final int BATCH = 128;
@@ -48,7 +51,8 @@ final class LiveRooms {
         for (Room room : batch) {
             survey.<Long>ask(_ -> new Question.Count(room.id()), counts -> {
                 metSilence |= !counts.silentCells().isEmpty();
-                if (room.cells().stream().allMatch(cell -> counts.byCell().getOrDefault(cell, 1L) == 0)) {
+                if (counts.byCell().keySet().containsAll(room.cells())
+                        && counts.byCell().values().stream().allMatch(listeners -> listeners == 0)) {
                     live.remove(room.id());
                 }
                 if (--awaited == 0) {

@@ -201,8 +201,8 @@ public final class Registry implements Machine, Operations {
     }
 
     private void admit(Command command, long judgedAtVersion) {
-        if (command instanceof Command.Call call && call.write().withdraws()) {
-            turnstile.admit(command, judgedAtVersion);
+        if (command instanceof Command.Call call && Turnstile.guards(call.write())) {
+            turnstile.admit(call, judgedAtVersion);
         } else {
             proposer.propose(Command.forLog(command));
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.protocol.env.Env;
@@ -7,19 +8,21 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Lets drains and removals into the leader's log one at a time, and each only if the member that judged it had seen all
- * earlier ones. Otherwise two could each count on the server that the other takes away. It drops the rest, which their
- * members judge and offer again.
+ * Lets a drain, a removal or an assignment into the leader's log only if the member that judged it had seen all earlier
+ * ones that bear on it. Otherwise two could each count on the server that the other takes away. It drops the rest, which
+ * their members judge and offer again. Assignments do not bear on each other, so any number pass together.
  */
 final class Turnstile {
-    private static final int MAX_WAITING = 256;
+    /** In place of a version, for a write that is made whatever came before it. */
+    static final long UNJUDGED = Long.MAX_VALUE;
 
     private final Env env;
     private final RegistryState state;
     private final Proposer proposer;
-    private final SequencedMap<Long, Judged> byMark = new LinkedHashMap<>();
+    private final SequencedMap<Long, Judged> withdrawalsByMark = new LinkedHashMap<>();
+    private final SequencedMap<Long, Judged> assignmentsByMark = new LinkedHashMap<>();
 
-    private record Judged(Command command, long atVersion) {}
+    private record Judged(Command.Call call, long atVersion) {}
 
     Turnstile(Env env, RegistryState state, Proposer proposer) {
         this.env = env;
@@ -27,25 +30,42 @@ final class Turnstile {
         this.proposer = proposer;
     }
 
+    static boolean guards(Write<?> write) {
+        return write.withdraws() || write instanceof Write.AssignCells;
+    }
+
     /** A mark goes first: once that is applied, so is whatever this leader or an earlier one let in before. */
-    void admit(Command command, long judgedAtVersion) {
+    void admit(Command.Call call, long judgedAtVersion) {
+        SequencedMap<Long, Judged> waiting = call.write().withdraws() ? withdrawalsByMark : assignmentsByMark;
         long mark = env.random().nextLong();
-        byMark.put(mark, new Judged(command, judgedAtVersion));
+        waiting.put(mark, new Judged(call, judgedAtVersion));
         proposer.propose(new Command.Mark(mark));
-        if (byMark.size() > MAX_WAITING) {
-            byMark.pollFirstEntry();
+        if (waiting.size() > Calls.MAX_OPEN) {
+            waiting.pollFirstEntry();
         }
     }
 
+    /** Those who wait have their marks ahead of the one that is let in, so they go if it bears on them. */
     void onMark(long mark) {
-        Judged next = byMark.remove(mark);
-        if (next != null && next.atVersion() >= state.lastWithdrawal()) {
-            proposer.propose(next.command());
-            reset(); // The others' marks are ahead of it in the log.
+        Judged withdrawal = withdrawalsByMark.remove(mark);
+        if (withdrawal != null && !DrainRules.isOvertaken(state, withdrawal.call.write(), withdrawal.atVersion)) {
+            proposer.propose(withdrawal.call);
+            reset();
+        }
+        Judged assignment = assignmentsByMark.remove(mark);
+        if (assignment != null
+                && assignment.call.write() instanceof Write.AssignCells write
+                && assignment.atVersion >= state.lastWithdrawal()) {
+            proposer.propose(assignment.call);
+            withdrawalsByMark
+                    .values()
+                    .removeIf(each -> each.atVersion != UNJUDGED
+                            && DrainRules.shutsOut(state.catalog(), each.call.write(), write.cells()));
         }
     }
 
     void reset() {
-        byMark.clear();
+        withdrawalsByMark.clear();
+        assignmentsByMark.clear();
     }
 }

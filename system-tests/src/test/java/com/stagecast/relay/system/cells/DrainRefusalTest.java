@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.cells;
 
+import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
@@ -14,7 +16,9 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +127,51 @@ class DrainRefusalTest {
         show.seat(5, "");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "1, 2", "2, 0"})
+    void refusesAnAssignmentOrADrainThatTogetherWouldLeaveARoomNoCell(int drainsAt, int assignsAt) {
+        List<Fan> fans = show.seat(5, ONE);
+        Set<Boolean> winners = new HashSet<>();
+        for (long lateNs = -10 * MS; lateNs < 10 * MS; lateNs += MS) {
+            List<Answer<Write.Change>> drain = new ArrayList<>();
+            List<Answer<RoomInfo>> assignment = new ArrayList<>();
+            Runnable drains = () -> send(drainsAt, new Write.Drain(Write.Target.CELL, TWO, 60_000), drain);
+            Runnable assigns = () -> send(assignsAt, new Write.AssignCells(ROOM, List.of(TWO)), assignment);
+            (lateNs < 0 ? assigns : drains).run();
+            show.runFor(Math.abs(lateNs));
+            (lateNs < 0 ? drains : assigns).run();
+            show.runFor(SECOND / 2);
+
+            assertThat(List.<Answer<?>>of(drain.getFirst(), assignment.getFirst()))
+                    .as("the assignment comes %d ms after the drain", lateNs / MS)
+                    .satisfiesOnlyOnce(answer -> assertThat(answer).isInstanceOf(Answer.Ok.class))
+                    .satisfiesOnlyOnce(answer -> assertThat(answer).asString().contains("CONFLICT"));
+            winners.add(drain.getFirst() instanceof Answer.Ok);
+            show.cluster.ok(new Write.CancelDrain(Write.Target.CELL, TWO));
+            show.cluster.ok(new Write.AssignCells(ROOM, List.of()));
+        }
+
+        assertThat(winners).as("each won at some time").hasSize(2);
+        assertThat(fans).allMatch(Fan::hears);
+    }
+
+    @Test
+    void drainsACellAmidAssignmentsThatLeaveTheirRoomAnother() {
+        List<Answer<Write.Change>> drain = new ArrayList<>();
+        List<Answer<RoomInfo>> assignments = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+            send(i % 3, new Write.AssignCells(ROOM, List.of(ONE, TWO)), assignments);
+            if (i == 100) {
+                send(0, drainOf(ONE), drain);
+            }
+            show.runFor(MS);
+        }
+
+        assertThat(drain).singleElement().isInstanceOf(Answer.Ok.class);
+        show.runFor(SECOND / 2);
+        assertThat(assignments).hasSize(500).allMatch(Answer.Ok.class::isInstance);
+    }
+
     @Test
     void takesDrainsTogetherThatLeaveAServer() {
         List<Answer<Write.Change>> answers = new ArrayList<>();
@@ -149,9 +198,9 @@ class DrainRefusalTest {
         assertThat(answers).containsExactly(answers.getFirst(), answers.getFirst());
     }
 
-    private void send(int member, Write.Drain drain, List<Answer<Write.Change>> answers) {
+    private <A> void send(int member, Write<A> write, List<Answer<A>> answers) {
         SimNode node = show.cluster.nodes(Role.REGISTRY).get(member);
-        node.process().post(() -> node.machine(Operations.class).call("", drain, answers::add));
+        node.process().post(() -> node.machine(Operations.class).call("", write, answers::add));
     }
 
     private void assertRefused(Write<?> write, String why, List<Fan> fans) {

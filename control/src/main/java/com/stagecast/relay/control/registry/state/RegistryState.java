@@ -103,6 +103,11 @@ public final class RegistryState implements ReplicatedState {
         return lastWithdrawal;
     }
 
+    /** Whether the room may have been given other cells after this version. */
+    public boolean isAssignedSince(Room room, long version) {
+        return rooms.isAssignedSince(room, version);
+    }
+
     @Override
     public byte[] apply(byte[] logEntry) {
         Command.fromLogEntry(logEntry).forEach(this::apply);
@@ -169,6 +174,7 @@ public final class RegistryState implements ReplicatedState {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
         placement.recount();
+        rooms.onRestored();
         lastWithdrawal = catalog.version();
         observer.onApplied();
     }

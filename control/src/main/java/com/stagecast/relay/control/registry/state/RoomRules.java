@@ -14,6 +14,8 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 
 /** What each write does to a room. A rule refuses before it publishes anything. */
@@ -28,6 +30,9 @@ final class RoomRules {
     private final Fences fences;
     private final Placement placement;
     private final EventLog events;
+
+    /** The version of each room's last assignment. No snapshot has them, so one that is read stands for them all. */
+    private final Long2LongMap assignedAt = new Long2LongOpenHashMap();
 
     RoomRules(Catalog catalog, CatalogFeed feed, Fences fences, Placement placement, EventLog events) {
         this.catalog = catalog;
@@ -60,6 +65,7 @@ final class RoomRules {
             fence(room);
         }
         placement.count(room, -1);
+        assignedAt.remove(room.id());
         feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
         return announce(Event.Type.ROOM_ENDED, room.with(Floor.FREE), "", atMs);
     }
@@ -70,7 +76,17 @@ final class RoomRules {
         Room room =
                 new Room(old.id(), name, cells, old.slotA(), old.slotB(), old.fastHandoff(), old.floor(), old.notice());
         feed.publish(room);
+        assignedAt.put(room.id(), catalog.version());
         return announce(Event.Type.CELLS_ASSIGNED, room, "", atMs);
+    }
+
+    boolean isAssignedSince(Room room, long version) {
+        return assignedAt.get(room.id()) > version;
+    }
+
+    void onRestored() {
+        assignedAt.clear();
+        assignedAt.defaultReturnValue(catalog.version());
     }
 
     /** The empty speaker frees the floor. */
