@@ -234,7 +234,8 @@ final class Calls {
                     .values()
                     .removeIf(call ->
                             expires(call, now, Problem.UNAVAILABLE, "no majority of the registry answered in time"));
-            for (Open call : unapplied.values().stream().filter(this::isOvertaken).toList()) {
+            for (Open call :
+                    unapplied.values().stream().filter(this::isOvertaken).toList()) {
                 unapplied.remove(call.command.nonce());
                 judgeNow(call);
             }
@@ -264,7 +265,8 @@ final class Calls {
     private void offer(Open call) {
         call.offerAtNs = env.nowNs() + OFFER_AGAIN_NS;
         // It has just been judged, or found not to be overtaken.
-        leader.offer(call.command, Math.max(call.judgedAtVersion, state.catalog().version()));
+        leader.offer(
+                call.command, Math.max(call.judgedAtVersion, state.catalog().version()));
     }
 
     private boolean expires(Open call, long now, Problem problem, String message) {

@@ -79,8 +79,8 @@ final class DrainRules {
     static boolean isOvertaken(RegistryState state, Write<?> write, long version) {
         return state.lastWithdrawal() > version
                 || roomsAtRisk(state.catalog(), write).stream()
-                        .anyMatch(room -> state.isAssignedSince(room, version)
-                                && shutsOut(state.catalog(), write, room.cells()));
+                        .anyMatch(room ->
+                                state.isAssignedSince(room, version) && shutsOut(state.catalog(), write, room.cells()));
     }
 
     /** Throws {@link RefusedException}. */
@@ -118,9 +118,7 @@ final class DrainRules {
             return;
         }
         for (Room room : catalog.rooms().values()) {
-            if (isLive.test(room)
-                    && room.allows(cell)
-                    && open.stream().noneMatch(room::allows)) {
+            if (isLive.test(room) && room.allows(cell) && open.stream().noneMatch(room::allows)) {
                 throw conflict("room \"" + room.name() + "\" has no other cell that works and takes listeners."
                         + " Assign it one first" + FORCE);
             }
