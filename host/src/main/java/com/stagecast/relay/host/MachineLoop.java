@@ -164,6 +164,11 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     @Override
+    public void sendBy(long deadlineNs, Address to, byte[] bytes, int length) {
+        main.sendBy(deadlineNs, to, bytes, length);
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         Workers.POOL.execute(() -> {
             T result = work.get();

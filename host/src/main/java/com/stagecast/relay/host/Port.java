@@ -76,12 +76,17 @@ public final class Port implements Env, AutoCloseable {
 
     @Override
     public void send(Address to, byte[] datagram, int length) {
+        sendBy(Long.MAX_VALUE, to, datagram, length);
+    }
+
+    @Override
+    public void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
         if (length > Datagram.MAX_BYTES) {
             counters().dropped("oversize_datagram").increment();
         } else if (open) {
             loop.advance();
             sentBytes.add(length);
-            outlet.send(socket, to, datagram, 0, length);
+            outlet.sendBy(deadlineNs, socket, to, datagram, length);
         }
     }
 

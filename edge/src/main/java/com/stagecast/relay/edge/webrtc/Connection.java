@@ -82,9 +82,14 @@ public final class Connection {
 
     /** Returns false while the client has not proved any address. */
     public boolean send(Writer packet) {
+        return sendBy(Long.MAX_VALUE, packet);
+    }
+
+    /** The same for a packet that is dropped if it has not left by the deadline. */
+    public boolean sendBy(long deadlineNs, Writer packet) {
         Address path = ice.path();
         if (path != null) {
-            env.send(path, packet.array(), packet.length());
+            env.sendBy(deadlineNs, path, packet.array(), packet.length());
         }
         return path != null;
     }

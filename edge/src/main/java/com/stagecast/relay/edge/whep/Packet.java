@@ -9,11 +9,16 @@ import com.stagecast.relay.protocol.wire.Timing;
  * @param expiresNs when the first of its frames does
  */
 record Packet(long index, Timeline place, byte[] payload, int frames, long expiresNs) {
-    /** How long a packet may yet wait for a sender thread. */
+    /** What is left for the system call, and for a thread that loses its core after its last look at the clock. */
     static final long ON_ITS_WAY_OUT_NS = 25 * Timing.MS;
 
     /** A stock player cannot tell a frame's age, so this is asked before each send. */
     boolean isInTime(long nowNs) {
-        return nowNs + ON_ITS_WAY_OUT_NS < expiresNs;
+        return nowNs < deadlineNs();
+    }
+
+    /** It goes with each datagram, since a sender thread may fall behind by any amount. */
+    long deadlineNs() {
+        return expiresNs - ON_ITS_WAY_OUT_NS;
     }
 }

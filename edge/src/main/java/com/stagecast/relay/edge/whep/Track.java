@@ -51,7 +51,7 @@ final class Track {
     int send(Writer scratch, Packet packet, Spare spare, long nowNs) {
         boolean repairs = spare != Spare.NOTHING && losses.isLossy(nowNs);
         Packet earlier = repairs && last != null && last.isInTime(nowNs) ? last : null;
-        int sentBytes = earlier != null && copyOfLast != null ? repeat(copyOfLast) : 0;
+        int sentBytes = earlier != null && copyOfLast != null ? repeat(copyOfLast, earlier.deadlineNs()) : 0;
         byte[] red = earlier == null ? null : withEarlier(earlier, packet);
         byte[] payload = red == null ? packet.payload() : red;
         int type = red == null ? format.payloadType() : format.redType().orElseThrow();
@@ -59,7 +59,8 @@ final class Track {
         Timeline place = packet.place();
         new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), SSRC).write(scratch.clear());
         srtp.seal(scratch, payload, index);
-        if (!connection.send(scratch)) {
+        long deadlineNs = Math.min(packet.deadlineNs(), earlier == null || red == null ? Long.MAX_VALUE : earlier.deadlineNs());
+        if (!connection.sendBy(deadlineNs, scratch)) {
             return 0;
         }
         boolean copies = repairs && spare == Spare.DATAGRAMS && format.redType().isEmpty();
@@ -94,9 +95,9 @@ final class Track {
         connection.send(reports.seal(new Rtcp(SSRC, sent, List.of()), isLast));
     }
 
-    private int repeat(Writer copy) {
+    private int repeat(Writer copy, long deadlineNs) {
         env.counters().get("whep_repairs_total:copy").increment();
-        return connection.send(copy) ? copy.length() : 0;
+        return connection.sendBy(deadlineNs, copy) ? copy.length() : 0;
     }
 
     private byte @Nullable [] withEarlier(Packet earlier, Packet packet) {

@@ -8,6 +8,11 @@ public interface Outlet extends AutoCloseable {
     /** Copies the datagram, and may hold it until {@link #flush}. All sockets of an outlet are on one IP address. */
     void send(Socket from, Address to, byte[] datagram, int offset, int length);
 
+    /** The same. If it waits for another thread until the deadline, on {@link System#nanoTime}, it is dropped. */
+    default void sendBy(long deadlineNs, Socket from, Address to, byte[] datagram, int length) {
+        send(from, to, datagram, 0, length);
+    }
+
     void flush();
 
     /** Sends what it holds from the caller's thread, wherever another of its threads would have to be woken for it. */

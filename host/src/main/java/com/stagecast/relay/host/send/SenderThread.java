@@ -35,6 +35,7 @@ final class SenderThread {
     private final Socket[] sources = new Socket[SLOTS];
     private final Address[] destinations = new Address[SLOTS];
     private final long[] starts = new long[SLOTS];
+    private final long[] deadlinesNs = new long[SLOTS];
     private final int[] lengths = new int[SLOTS];
 
     /** A datagram that starts near the end runs on into the margin rather than wrap. */
@@ -63,7 +64,7 @@ final class SenderThread {
         thread.start();
     }
 
-    void add(Socket from, Address to, byte[] datagram, int offset, int length) {
+    void add(long deadlineNs, Socket from, Address to, byte[] datagram, int offset, int length) {
         while (isFull(length)) {
             if (!thread.isAlive()) {
                 throw new AssertionError(thread.getName() + " has died");
@@ -77,6 +78,7 @@ final class SenderThread {
         destinations[slot] = to;
         starts[slot] = bytesAdded;
         lengths[slot] = length;
+        deadlinesNs[slot] = deadlineNs;
         System.arraycopy(datagram, offset, ring, (int) (bytesAdded % RING_BYTES), length);
         bytesAdded += length;
         if (added - published >= BATCH) {
@@ -98,7 +100,7 @@ final class SenderThread {
     void takeBack(Outlet direct) {
         long first = published;
         if (sent == first) {
-            sendRange(first, added, direct);
+            sendRange(first, added, direct, total);
             added = first;
         }
     }
@@ -143,7 +145,7 @@ final class SenderThread {
             while (!stopped || sent < published) {
                 long first = sent;
                 long end = Math.min(published, first + BATCH);
-                sendRange(first, end, outlet);
+                sendRange(first, end, outlet, own);
                 outlet.flush();
                 sent = end;
                 precedence.advance();
@@ -157,10 +159,15 @@ final class SenderThread {
         }
     }
 
-    private void sendRange(long first, long end, Outlet way) {
+    private void sendRange(long first, long end, Outlet way, Counters counters) {
+        long nowNs = first < end ? System.nanoTime() : 0;
         for (long number = first; number < end; number++) {
             int slot = (int) (number % SLOTS);
-            way.send(sources[slot], destinations[slot], ring, (int) (starts[slot] % RING_BYTES), lengths[slot]);
+            if (nowNs < deadlinesNs[slot]) {
+                way.send(sources[slot], destinations[slot], ring, (int) (starts[slot] % RING_BYTES), lengths[slot]);
+            } else {
+                counters.dropped("expired_in_send_queue").increment();
+            }
         }
     }
 }

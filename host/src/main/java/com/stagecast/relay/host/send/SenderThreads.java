@@ -30,8 +30,17 @@ final class SenderThreads implements Outlet {
 
     @Override
     public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
+        threadOf(to).add(Long.MAX_VALUE, from, to, datagram, offset, length);
+    }
+
+    @Override
+    public void sendBy(long deadlineNs, Socket from, Address to, byte[] datagram, int length) {
+        threadOf(to).add(deadlineNs, from, to, datagram, 0, length);
+    }
+
+    private SenderThread threadOf(Address to) {
         long mixed = ((to.high() ^ to.low()) * 65_537 + to.port()) * 0x9E3779B97F4A7C15L;
-        threads.get((int) Math.unsignedMultiplyHigh(mixed, threads.size())).add(from, to, datagram, offset, length);
+        return threads.get((int) Math.unsignedMultiplyHigh(mixed, threads.size()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.host.linux.Socket;
@@ -40,7 +41,7 @@ class SenderThreadsTest {
             for (int burst = round % 1000 == 0 ? 6000 : random.nextInt(4); burst > 0; burst--) {
                 int port = random.nextInt(ADDRESSES);
                 byte[] datagram = datagram(numbers[port]++, random.nextInt(4, Datagram.MAX_BYTES + 1));
-                thread.add(null, Probe.LOOPBACK.withPort(port), datagram, 0, datagram.length);
+                thread.add(Long.MAX_VALUE, null, Probe.LOOPBACK.withPort(port), datagram, 0, datagram.length);
             }
             thread.flush(new Checker());
         }
@@ -77,6 +78,40 @@ class SenderThreadsTest {
         assertThat(counters.snapshot().subMap("sender-0", "sender-9").values())
                 .hasSize(4)
                 .allSatisfy(share -> assertThat(share).isBetween(900L, 1020L));
+    }
+
+    @Test
+    void dropsWhatHasWaitedForAStuckThreadUntilItsDeadline() throws Exception {
+        Counters counters = new Counters();
+        CountDownLatch stuck = new CountDownLatch(1);
+        Sending slow = (_, _) -> new Checker() {
+            @Override
+            public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
+                stuck.countDown();
+                super.send(from, to, datagram, offset, length);
+            }
+        };
+        Address player = Probe.LOOPBACK.withPort(0);
+        try (Socket socket = Socket.udp(Probe.LOOPBACK)) {
+            Outlet outlet = slow.onThreads(2).open(socket, counters);
+            for (int number = 0; number < 3; number++) {
+                outlet.send(socket, player, datagram(number, 8), 0, 8);
+            }
+            outlet.flush();
+            stuck.await();
+            long deadlineNs = System.nanoTime() + 5 * Timing.MS;
+            outlet.sendBy(deadlineNs, socket, player, datagram(99, 8), 8);
+            outlet.sendBy(deadlineNs + 60 * Timing.SECOND, socket, player, datagram(3, 8), 8);
+            outlet.flush();
+            Thread.sleep(6);
+            kernelAccepts.countDown();
+            outlet.close();
+            outlet.measure();
+        }
+
+        assertThat(wrong).hasValue(0);
+        assertThat(nextNumber.get(0)).isEqualTo(4);
+        assertThat(counters.dropped("expired_in_send_queue").value()).isOne();
     }
 
     private static byte[] datagram(int number, int length) {

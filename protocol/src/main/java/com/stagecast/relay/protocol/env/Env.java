@@ -18,6 +18,11 @@ public interface Env {
     /** Sends the first {@code length} bytes as one datagram, or drops them. The caller may reuse the array at once. */
     void send(Address to, byte[] datagram, int length);
 
+    /** The same for a datagram that must not leave late. A host that queues datagrams drops it at the deadline. */
+    default void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
+        send(to, datagram, length);
+    }
+
     /** Runs a task on the machine's thread, after the current call has returned. */
     void post(Runnable task);
 

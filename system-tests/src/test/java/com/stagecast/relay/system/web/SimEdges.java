@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.web;
 
+import java.util.Arrays;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -35,6 +36,9 @@ final class SimEdges {
     private final Map<String, Edge> edges = new HashMap<>();
     private final Map<String, List<SimProcess>> sockets = new HashMap<>();
     private int lastPort = 30_000;
+
+    /** How far behind every sender thread is. */
+    long sendQueueNs;
 
     SimEdges(SimCluster cluster) throws IOException {
         this.cluster = cluster;
@@ -137,7 +141,17 @@ final class SimEdges {
 
         @Override
         public void send(Address to, byte[] datagram, int length) {
-            socket.send(to, datagram, length);
+            sendBy(Long.MAX_VALUE, to, datagram, length);
+        }
+
+        @Override
+        public void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
+            if (sendQueueNs == 0) {
+                socket.send(to, datagram, length);
+            } else if (nowNs() + sendQueueNs < deadlineNs) {
+                byte[] copy = Arrays.copyOf(datagram, length);
+                cluster.world().after(sendQueueNs, () -> socket.send(to, copy, length));
+            }
         }
 
         @Override

@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.web;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -178,6 +180,20 @@ class WhepFailoverTest {
 
         show.call("latecomer", 7);
         assertThat(show.counter(show.owner, "whep_players")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aSenderThreadThatIsBehindSendsNothingOfTheLastHolderEither(int framesPerPacket) throws Exception {
+        Show show = new Show(1, framesPerPacket, "");
+        show.edges.sendQueueNs = 150 * Timing.MS;
+        show.run(1000);
+
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "ben"));
+        show.run(1000);
+
+        Map<String, List<Packet>> bySpeaker = show.packets.stream().collect(Collectors.groupingBy(Packet::speakers));
+        assertThat(bySpeaker.get("a").getLast().arrivalNs()).isLessThan(bySpeaker.get("b").getFirst().captureNs());
     }
 
     @Test
