@@ -199,6 +199,11 @@ public final class HostRun implements Premises {
     }
 
     @Override
+    public NodeConfig configOf(Node node) {
+        return HostSecrets.config(node, plan.hosts().host(node.machine()));
+    }
+
+    @Override
     public void describe(List<Node> nodes) throws IOException {
         int cores = self.takes(HostList.Duty.LISTENERS) ? self.cores() / 2 : self.cores();
         ClusterFile file = clusterFile(nodes, plan.framesPerDatagram(), cores);

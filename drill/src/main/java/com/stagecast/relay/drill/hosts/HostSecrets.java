@@ -51,7 +51,7 @@ final class HostSecrets {
         Disks.remove(all.path());
     }
 
-    private static NodeConfig config(Node node, Host host) {
+    static NodeConfig config(Node node, Host host) {
         NodeConfig plain = NodeConfig.of(node);
         return new NodeConfig(
                 node,

@@ -54,7 +54,7 @@ public final class SocketListener extends WebListener implements SocketLine.Even
 
     @Override
     void dial(Node called) {
-        joining = new SocketLine(env, setting, WebStack.urlOf(called), "/v1/listen", token, this);
+        joining = new SocketLine(env, setting, setting.stack().urlOf(called), "/v1/listen", token, this);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.web;
 
+import java.util.function.Function;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -41,6 +42,7 @@ public final class WebStack implements AutoCloseable {
     final DtlsIdentity identity = new DtlsIdentity();
     final HttpClient http;
 
+    private final Function<Node, NodeConfig> configs;
     private final JdkSslContext tls;
     private final EventLoopGroup sockets;
     private final AtomicLong lagNs = new AtomicLong();
@@ -49,10 +51,12 @@ public final class WebStack implements AutoCloseable {
     private final ExecutorService handshakes;
 
     /**
+     * @param configs tells by what name a server is called
      * @param polls whether its threads poll. On loopback, one that slept on its sockets would be woken at the server's
      *     cost, as no client across a network is
      */
-    public WebStack(Path authority, int threads, boolean polls) throws IOException {
+    public WebStack(Path authority, Function<Node, NodeConfig> configs, int threads, boolean polls) throws IOException {
+        this.configs = configs;
         tls = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(authority.toFile())
@@ -85,8 +89,8 @@ public final class WebStack implements AutoCloseable {
         var _ = thread.schedule(look, PROBE_NS, TimeUnit.NANOSECONDS);
     }
 
-    static URI urlOf(Node server) {
-        return URI.create(NodeConfig.of(server).url(NodeConfig.Service.EDGE));
+    URI urlOf(Node server) {
+        return URI.create(configs.apply(server).url(NodeConfig.Service.EDGE));
     }
 
     ChannelFuture openSocket(URI server, String path, ChannelHandler reader) {

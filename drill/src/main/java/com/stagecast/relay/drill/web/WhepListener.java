@@ -69,7 +69,7 @@ public final class WhepListener extends WebListener {
     void dial(Node called) {
         long id = env.random().nextLong();
         // "moved" asks for a refusal rather than a redirect, so that the balancer alone places listeners.
-        HttpRequest post = HttpRequest.newBuilder(WebStack.urlOf(called).resolve("/v1/whep?moved"))
+        HttpRequest post = HttpRequest.newBuilder(setting.stack().urlOf(called).resolve("/v1/whep?moved"))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/sdp")
                 .timeout(ANSWER_WITHIN)

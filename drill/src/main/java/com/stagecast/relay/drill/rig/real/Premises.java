@@ -22,6 +22,11 @@ public interface Premises {
     /** Brings the cluster file and the keys into line with these nodes. */
     void describe(List<Node> nodes) throws IOException;
 
+    /** The node with the DNS name that its certificate has, if any. */
+    default NodeConfig configOf(Node node) {
+        return NodeConfig.of(node);
+    }
+
     /** The same JVM, where the node is to run. */
     default Jvm place(Node node, Jvm jvm) {
         return jvm;
@@ -34,7 +39,7 @@ public interface Premises {
                 .count();
         VoiceTuning tuning = tune(framesPerDatagram, Math.clamp(cores / Math.max(1, servers), 1, 8));
         return new ClusterFile(nodes.stream()
-                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(tuning) : NodeConfig.of(node))
+                .map(node -> node.has(Role.VOICE) ? configOf(node).with(tuning) : configOf(node))
                 .toList());
     }
 

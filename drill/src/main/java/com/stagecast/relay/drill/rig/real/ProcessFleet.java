@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig.real;
 
+import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault;
@@ -114,6 +115,10 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     @Override
     public boolean isSpread() {
         return premises.isSpread();
+    }
+
+    NodeConfig configOf(Node node) {
+        return premises.configOf(node);
     }
 
     @Override

@@ -89,7 +89,7 @@ public abstract class RealRig extends ClusterRig {
     @Override
     public final synchronized WebStack web() {
         try {
-            web = web == null ? new WebStack(authority, Math.max(1, shards.size() - 1), false) : web;
+            web = web == null ? new WebStack(authority, fleet::configOf, Math.max(1, shards.size() - 1), false) : web;
             return web;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
