@@ -111,7 +111,8 @@ final class Testbed implements AutoCloseable {
     }
 
     WebStack web() throws IOException {
-        return new WebStack(dir.authorityFile(), NodeConfig::of, trial.loadCpus().count(), true);
+        return new WebStack(
+                dir.authorityFile(), NodeConfig::of, trial.loadCpus().count(), true);
     }
 
     List<Node> servers() {

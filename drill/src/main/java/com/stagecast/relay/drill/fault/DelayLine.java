@@ -15,6 +15,7 @@ public final class DelayLine {
     private final int capacity;
     private final Counter overflow;
     private long nextNs = Long.MAX_VALUE;
+    private long releasedSinceNs;
     private long added;
     private int size;
 
@@ -23,7 +24,7 @@ public final class DelayLine {
         void accept(Address peer, byte[] datagram, int length);
     }
 
-    private record Held(long dueNs, long order, Address peer, byte[] bytes) implements Comparable<Held> {
+    private record Held(long dueNs, long order, long sinceNs, Address peer, byte[] bytes) implements Comparable<Held> {
         @Override
         public int compareTo(Held other) {
             return dueNs != other.dueNs ? Long.compare(dueNs, other.dueNs) : Long.compare(order, other.order);
@@ -37,11 +38,16 @@ public final class DelayLine {
 
     /** Copies the datagram. Returns false if the line is full. */
     public boolean hold(long dueNs, Address peer, byte[] array, int offset, int length) {
+        return hold(0, dueNs, peer, array, offset, length);
+    }
+
+    /** The same, with a time for {@link #releasedSinceNs}. */
+    public boolean hold(long sinceNs, long dueNs, Address peer, byte[] array, int offset, int length) {
         if (size >= capacity) {
             overflow.increment();
             return false;
         }
-        Held held = new Held(dueNs, added++, peer, Arrays.copyOfRange(array, offset, offset + length));
+        Held held = new Held(dueNs, added++, sinceNs, peer, Arrays.copyOfRange(array, offset, offset + length));
         size++;
         if (first == null) {
             first = held;
@@ -60,8 +66,14 @@ public final class DelayLine {
             Held held = first;
             first = --size == 0 ? null : rest.remove();
             nextNs = first == null ? Long.MAX_VALUE : first.dueNs;
+            releasedSinceNs = held.sinceNs;
             outlet.accept(held.peer, held.bytes, held.bytes.length);
         }
+    }
+
+    /** For an outlet: since when its datagram has waited. */
+    public long releasedSinceNs() {
+        return releasedSinceNs;
     }
 
     public long nextNs() {

@@ -65,7 +65,7 @@ final class Visit implements ListenerEvents {
         troubled = place.link.loss() > 0;
         ear = new Ear(stage.programme, tally, room, place.number, !troubled, event, startNs);
         if (stage.scenario.habits().clients().hasBrowsers()) {
-            ear.uses(place.client, place.link.rttNs() / 2);
+            ear.uses(place.client);
         }
         if (event >= 0 && stage.scenario.events().get(event).isOverload()) {
             ear.onOverload();
@@ -155,7 +155,7 @@ final class Visit implements ListenerEvents {
             if (phone.playout.concealedNs() > concealedNs) {
                 ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
-            ear.onFrame(stage.wrapsStamps ? Envelope.open(frame) : frame, nowNs);
+            ear.onFrame(stage.wrapsStamps ? Envelope.open(frame) : frame, nowNs, phone.device.heldNs());
         }
     }
 
@@ -297,6 +297,9 @@ final class Visit implements ListenerEvents {
 
         Phone() {
             device = place.crew.open(place.link, place.random, this);
+            if (place.client == Client.WHEP) {
+                device.stampArrivals();
+            }
             String token = place.token(participant, room);
             app = App.of(place, device, this, token, preferredCell, Visit.this);
             device.run(app.machine());

@@ -37,7 +37,7 @@ public final class Ear {
     private Who who;
     private CellTally cell;
     private @Nullable ClientTally kind;
-    private long sinceServerNs;
+    private boolean isStockPlayer;
     private long seatedNs = Long.MAX_VALUE;
     private long onServerSinceNs;
 
@@ -76,13 +76,10 @@ public final class Ear {
         lastCell = cell;
     }
 
-    /**
-     * Also counts it with its kind of client. A WHEP player has no clock to drop a frame by, so age and fencing are
-     * promised to it only as a frame leaves its server, which is a one-way trip earlier.
-     */
-    public void uses(Client client, long oneWayNs) {
+    /** Also counts it with its kind of client. */
+    public void uses(Client client) {
         kind = tally.client(client);
-        sinceServerNs = client == Client.WHEP ? oneWayNs : 0;
+        isStockPlayer = client == Client.WHEP;
     }
 
     public OwnLink link() {
@@ -138,9 +135,17 @@ public final class Ear {
     }
 
     public void onFrame(Frame frame, long nowNs) {
+        onFrame(frame, nowNs, 0);
+    }
+
+    /**
+     * A WHEP player has no clock to drop a frame by, so age and fencing are promised to it only as a frame leaves its
+     * server. That was no later than when its packet reached the drill, {@code heldNs} ago.
+     */
+    public void onFrame(Frame frame, long nowNs, long heldNs) {
         int period = programme.periodAt(nowNs);
         cell.period(period).frames++;
-        int slot = check.check(frame, nowNs - sinceServerNs, who);
+        int slot = check.check(frame, isStockPlayer ? nowNs - heldNs : nowNs, who);
         if (slot == FrameCheck.REJECTED || frame.payload().length == Stamp.DTX_BYTES) {
             return;
         }

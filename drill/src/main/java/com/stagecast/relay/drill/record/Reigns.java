@@ -51,10 +51,15 @@ public final class Reigns {
             if (epoch > latestEpoch) {
                 latestEpoch = epoch;
                 latest = reign;
-            } else if (epoch < latestEpoch) {
+            } else if (epoch < latestEpoch && hasSuccessorBy(epoch, nowNs)) {
                 reign.fenced++;
             }
             reign.add(nowNs, nowNs, listener);
+        }
+
+        /** The order of the calls does not tell: a stock player's frame counts from before its link. */
+        private boolean hasSuccessorBy(long epoch, long timeNs) {
+            return byEpoch.tailMap(epoch, false).values().stream().anyMatch(later -> later.firstNs <= timeNs);
         }
 
         void add(Succession other) {

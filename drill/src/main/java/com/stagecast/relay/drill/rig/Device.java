@@ -33,6 +33,12 @@ public interface Device {
     /** The drill's clock, at the moment at which the clocks of {@link #env()} stand. */
     long drillNs();
 
+    /** Makes {@link #heldNs} include the wait for the device's thread, at a small cost for each datagram. */
+    void stampArrivals();
+
+    /** How long ago the datagram that the machine is being given reached the drill: the link's delay, and any lag. */
+    long heldNs();
+
     /** Starts the machine that was built on {@link #env()}. */
     void run(Machine machine);
 

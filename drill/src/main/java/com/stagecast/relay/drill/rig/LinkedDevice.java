@@ -35,7 +35,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private final DelayLine outbound;
     private final DelayLine inbound;
     private final DelayLine.Outlet toWire = this::transmit;
-    private final DelayLine.Outlet toMachine = (from, bytes, _) -> deliver(from, new Reader(bytes));
+    private final DelayLine.Outlet toMachine = this::release;
     private final List<Runnable> frozenTasks = new ArrayList<>();
     private @Nullable Machine machine;
     private long frozenUntilNs = NEVER_FROZEN;
@@ -46,6 +46,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private boolean exchangingKeys;
     private boolean closed;
     private long delayNs;
+    private long arrivedNs;
 
     public LinkedDevice(Port port, Timer clock, long seed, LinkModel model, long wallOffsetMs, Watcher watcher) {
         this.port = port;
@@ -123,12 +124,14 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         if (type == Datagram.AUDIO) {
             watcher.onAudio(false, nowNs);
         }
+        long cameNs = nowNs - port.unreadNs();
         for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
             long dueNs = down.dueNs(afterStallNs(nowNs)) + extraDelayNs;
             if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
                 delayNs = 0;
+                arrivedNs = cameNs;
                 deliver(from, datagram);
-            } else if (inbound.hold(dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
+            } else if (inbound.hold(cameNs, dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
                 delayNs = Math.clamp(dueNs - nowNs, 0, delayNs);
             } else {
                 watcher.onLost(true, type, nowNs);
@@ -139,6 +142,16 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     @Override
     public long delayNs() {
         return delayNs;
+    }
+
+    @Override
+    public void stampArrivals() {
+        port.stampArrivals();
+    }
+
+    @Override
+    public long heldNs() {
+        return clock.nowNs() - arrivedNs;
     }
 
     @Override
@@ -183,6 +196,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
 
     private void transmit(Address to, byte[] datagram, int length) {
         world.send(to, datagram, length);
+    }
+
+    private void release(Address from, byte[] datagram, int length) {
+        arrivedNs = inbound.releasedSinceNs();
+        deliver(from, new Reader(datagram));
     }
 
     private void deliver(Address from, Reader datagram) {

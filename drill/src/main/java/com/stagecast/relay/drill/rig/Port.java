@@ -15,6 +15,14 @@ public interface Port {
 
     void wake();
 
+    /** Makes {@link #unreadNs} known from now on, until the address changes. */
+    default void stampArrivals() {}
+
+    /** How long the datagram that is being delivered had waited on this host, or 0 if that is not known. */
+    default long unreadNs() {
+        return 0;
+    }
+
     /** Runs costly work once the thread's other clients have been served, and then has the machine ticked. */
     default void inSpareTime(Runnable work) {
         work.run();

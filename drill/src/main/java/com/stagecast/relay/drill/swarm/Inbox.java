@@ -2,6 +2,8 @@ package com.stagecast.relay.drill.swarm;
 
 import com.stagecast.relay.host.linux.Messages;
 import com.stagecast.relay.protocol.wire.Datagram;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /** Reads the sockets of a {@link Wire}. */
 final class Inbox {
@@ -20,6 +22,10 @@ final class Inbox {
             // A client's socket may have been closed meanwhile, and its descriptor may now be another thread's.
             int count = shared || receiver.has(fd) ? batch.receive(fd) : 0;
             for (int i = 0; i < count; i++) {
+                long wallNs = batch.arrivedWallNs(i);
+                if (wallNs != 0) {
+                    receiver.onArrivalStamp(fromWallClock(wallNs));
+                }
                 receiver.onDatagram(shared ? batch.localIp(i) : fd, batch.peer(i), datagram, batch.read(i, datagram));
             }
             if (count < Messages.CAPACITY) {
@@ -27,5 +33,11 @@ final class Inbox {
             }
         }
         return false;
+    }
+
+    /** A pause between the two readings can only make it later. */
+    private static long fromWallClock(long wallNs) {
+        long agoNs = Math.max(0, Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS) - wallNs);
+        return System.nanoTime() - agoNs;
     }
 }

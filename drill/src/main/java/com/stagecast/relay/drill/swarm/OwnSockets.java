@@ -35,6 +35,11 @@ final class OwnSockets implements Wire {
     }
 
     @Override
+    public void stampArrivals(Place place) {
+        socketsByFd.get(place.key()).stampArrivals();
+    }
+
+    @Override
     public void vacate(Place place) {
         socketsByFd.remove(place.key()).close();
     }

@@ -29,6 +29,11 @@ final class SharedSocket implements Wire {
     }
 
     @Override
+    public void stampArrivals(Place place) {
+        socket.stampArrivals();
+    }
+
+    @Override
     public boolean receive(Receiver receiver) {
         return inbox.receive(socket.fd(), true, receiver);
     }

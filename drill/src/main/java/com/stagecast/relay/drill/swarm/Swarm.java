@@ -53,6 +53,9 @@ public final class Swarm extends Loop {
     /** When the delivery or the tick that is running began, or 0 between them. */
     private long stepNs;
 
+    /** When the datagram that is being delivered reached this host, or 0 if that is not known. */
+    private long arrivedNs;
+
     private long drainedNs = nowNs();
 
     /** All that had arrived by this time has been read; 0 if this turn could not read it all. */
@@ -145,6 +148,14 @@ public final class Swarm extends Loop {
         return place;
     }
 
+    void stampArrivals(Wire.Place place) {
+        wire.stampArrivals(place);
+    }
+
+    long unreadNs() {
+        return arrivedNs == 0 ? 0 : Math.max(0, stepNs() - arrivedNs);
+    }
+
     void vacate(Wire.Place place) {
         clientsByKey.remove(place.key());
         wire.vacate(place);
@@ -223,7 +234,17 @@ public final class Swarm extends Loop {
         }
 
         @Override
+        public void onArrivalStamp(long atNs) {
+            arrivedNs = atNs;
+        }
+
+        @Override
         public void onDatagram(int key, Address from, byte[] datagram, int length) {
+            dispatch(key, from, datagram, length);
+            arrivedNs = 0;
+        }
+
+        private void dispatch(int key, Address from, byte[] datagram, int length) {
             received.increment();
             SwarmClient client = clientsByKey.get(key);
             Machine machine = client == null ? null : client.machine();

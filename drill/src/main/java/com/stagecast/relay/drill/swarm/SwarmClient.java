@@ -36,6 +36,16 @@ public final class SwarmClient implements Env {
         return place.address();
     }
 
+    /** Has the kernel note when datagrams come to its present address, for {@link #unreadNs}. */
+    public void stampArrivals() {
+        swarm.stampArrivals(place);
+    }
+
+    /** How long the datagram that is being delivered had waited on this host, or 0 if that is not known. */
+    public long unreadNs() {
+        return swarm.unreadNs();
+    }
+
     /** Moves to a fresh address without telling the machine, as a NAT does. What comes to the old one is lost. */
     public void changeAddress() {
         if (!closed) {

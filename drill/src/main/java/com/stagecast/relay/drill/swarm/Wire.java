@@ -14,10 +14,16 @@ public interface Wire extends AutoCloseable {
 
         /** The length is -1 for a datagram that is longer than the protocol allows. */
         void onDatagram(int key, Address from, byte[] datagram, int length);
+
+        /** Says, just before a datagram is handed over, when it reached this host, on {@link System#nanoTime}. */
+        default void onArrivalStamp(long arrivedNs) {}
     }
 
     /** An address that no client of the receiver has. */
     Place place(Receiver receiver);
+
+    /** Asks for {@link Receiver#onArrivalStamp} with a client's datagrams, where the wire can tell. */
+    default void stampArrivals(Place place) {}
 
     default void vacate(Place place) {}
 

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.web;
 
-import java.util.function.Function;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -33,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /** The HTTP, TLS and WebSockets that the simulated browsers of one process share. Any thread may use it. */
 public final class WebStack implements AutoCloseable {

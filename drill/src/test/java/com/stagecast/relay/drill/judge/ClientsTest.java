@@ -40,9 +40,41 @@ class ClientsTest {
     void onlyAStockPlayersFramesAreAgedAsTheyLeftTheServer(Client client, int ageMs, int late) {
         Broadcast run = new Broadcast(1, "");
         int slot = run.slotAt(5);
-        seat(run, client).onFrame(run.frame(slot), run.script.captureNs(slot) + ageMs * Timing.MS);
+        seat(run, client).onFrame(run.frame(slot), run.script.captureNs(slot) + ageMs * Timing.MS, ONE_WAY_NS);
 
         assertThat(run.judge().value(Key.PLAYED_LATE)).isEqualTo(late);
+    }
+
+    /** The successor is played first, and the last speaker 10 ms later. Each frame had been in the drill for a while. */
+    @ParameterizedTest
+    @CsvSource({
+        "SDK, 0, WHEP, 11, 0",
+        "SDK, 0, WHEP, 9, 1",
+        "WHEP, 30, WHEP, 41, 0",
+        "WHEP, 30, WHEP, 39, 1",
+        "WHEP, 0, SDK, 30, 1",
+        "WHEP, 0, WEBSOCKET, 30, 1"
+    })
+    void onlyAStockPlayersFramesAreFencedAsTheyLeftTheServer(
+            Client first, int firstHeldMs, Client second, int secondHeldMs, int fenced) {
+        Broadcast run = new Broadcast(2, "");
+        int slot = run.slotAt(5);
+        long nowNs = run.dueNs(slot) + 50 * Timing.MS;
+        seat(run, first).onFrame(run.frame(slot, Broadcast.GRANT + 1, 1), nowNs, firstHeldMs * Timing.MS);
+        seat(run, second).onFrame(run.frame(slot), nowNs + 10 * Timing.MS, secondHeldMs * Timing.MS);
+
+        assertThat(run.judge().value(Key.FENCED_FRAMES)).isEqualTo(fenced);
+    }
+
+    @Test
+    void aSuccessorThatHasLeftForAStockPlayerFencesOthersWhileItIsOnItsWay() {
+        Broadcast run = new Broadcast(2, "");
+        int slot = run.slotAt(5);
+        seat(run, Client.SDK).onFrame(run.frame(slot), run.dueNs(slot));
+        seat(run, Client.WHEP)
+                .onFrame(run.frame(slot, Broadcast.GRANT + 1, 1), run.dueNs(slot) + 10 * Timing.MS, 11 * Timing.MS);
+
+        assertThat(run.judge().value(Key.FENCED_FRAMES)).isOne();
     }
 
     @ParameterizedTest
@@ -59,7 +91,7 @@ class ClientsTest {
 
     private static Ear seat(Broadcast run, Client client) {
         Ear ear = run.seat();
-        ear.uses(client, ONE_WAY_NS);
+        ear.uses(client);
         return ear;
     }
 }

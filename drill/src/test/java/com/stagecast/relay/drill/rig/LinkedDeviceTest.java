@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,11 +34,13 @@ class LinkedDeviceTest implements Device.Watcher {
 
     private final class Inbox implements Machine {
         final List<Arrival> arrivals = new ArrayList<>();
+        Consumer<Arrival> onArrival = _ -> {};
 
         @Override
         public void onDatagram(Address from, Reader in) {
             in.u8();
             arrivals.add(new Arrival(from, in.u64(), rig.nowNs() - in.u64()));
+            onArrival.accept(arrivals.getLast());
         }
 
         @Override
@@ -78,6 +81,16 @@ class LinkedDeviceTest implements Device.Watcher {
         assertThat(atServer.arrivals.getFirst().tookNs).isBetween(40 * MS, 71 * MS);
         assertThat(atDevice.numbers()).hasSize(200).isSorted();
         assertThat(atDevice.arrivals).allMatch(each -> each.tookNs >= 40 * MS && each.tookNs < 71 * MS);
+    }
+
+    @Test
+    void knowsForHowLongItHeldEachDatagram() {
+        Device device = connect(new LinkModel(80 * MS, 30 * MS, 0, 1, false, 0, 0, 0, 0));
+        List<Long> beforeTheLinkNs = new ArrayList<>();
+        atDevice.onArrival = arrival -> beforeTheLinkNs.add(arrival.tookNs - device.heldNs());
+        stream(200, 5 * MS);
+
+        assertThat(beforeTheLinkNs).hasSize(200).allMatch(tookNs -> tookNs >= 0 && tookNs < MS);
     }
 
     @Test

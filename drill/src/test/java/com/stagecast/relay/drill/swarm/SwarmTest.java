@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,40 @@ class SwarmTest {
                 addresses.add(seen.next().from());
             }
             assertThat(addresses).hasSize(probes.size());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void knowsWhenADatagramCameThoughItsThreadWasBusy(boolean sharedSocket) throws Exception {
+        try (DatagramSocket server = new DatagramSocket(LOOPBACK.toSocketAddress());
+                Swarm swarm = open(sharedSocket)) {
+            BlockingQueue<Long> arrivalsNs = new LinkedBlockingQueue<>();
+            SwarmClient client = swarm.ask(swarm::open).get();
+            swarm.post(() -> {
+                client.stampArrivals();
+                client.start(new Machine() {
+                    @Override
+                    public void onDatagram(Address from, Reader datagram) {
+                        arrivalsNs.add(client.nowNs() - client.unreadNs());
+                    }
+
+                    @Override
+                    public long onTick() {
+                        return Long.MAX_VALUE;
+                    }
+                });
+            });
+            FutureTask<Long> sendAndStall = new FutureTask<>(() -> {
+                Thread.sleep(100); // the kernel starts to stamp a little after it is asked
+                long sentNs = System.nanoTime();
+                server.send(new DatagramPacket(new byte[1], 1, client.address().toSocketAddress()));
+                Thread.sleep(300);
+                return sentNs;
+            });
+            swarm.post(sendAndStall);
+
+            assertThat(arrivalsNs.take() - sendAndStall.get()).isBetween(-Timing.MS, 250 * Timing.MS);
         }
     }
 

@@ -59,7 +59,8 @@ final class Track {
         Timeline place = packet.place();
         new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), SSRC).write(scratch.clear());
         srtp.seal(scratch, payload, index);
-        long deadlineNs = Math.min(packet.deadlineNs(), earlier == null || red == null ? Long.MAX_VALUE : earlier.deadlineNs());
+        long deadlineNs =
+                Math.min(packet.deadlineNs(), earlier == null || red == null ? Long.MAX_VALUE : earlier.deadlineNs());
         if (!connection.sendBy(deadlineNs, scratch)) {
             return 0;
         }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A batch of datagrams for {@code sendmmsg} or {@code recvmmsg}; each instance serves one direction and one thread.
  * The headers come first, and then for each datagram:
  *
- * <pre>| iovec 16 | peer's sockaddr 32 | PacketInfo 40 | payload |</pre>
+ * <pre>| iovec 16 | peer's sockaddr 32 | ArrivalStamp, if asked for, and PacketInfo 72 | payload |</pre>
  */
 public final class Messages {
     public static final int CAPACITY = 64;
@@ -28,8 +28,9 @@ public final class Messages {
     private static final int IOV_LEN = 8;
     private static final int PEER = 16;
     private static final int CONTROL = 48;
-    private static final int PAYLOAD = CONTROL + PacketInfo.MAX_BYTES;
-    private static final int SLOT_BYTES = 1344;
+    private static final int CONTROL_BYTES = ArrivalStamp.BYTES + PacketInfo.MAX_BYTES;
+    private static final int PAYLOAD = CONTROL + CONTROL_BYTES;
+    private static final int SLOT_BYTES = 1408;
 
     private final Memory memory = Memory.allocate(CAPACITY * (HEADER_BYTES + SLOT_BYTES));
     private final ByteBuffer bytes = memory.bytes();
@@ -77,8 +78,8 @@ public final class Messages {
     /** The same, with the {@link Address#via} that an answer needs, unless that is what the kernel would choose. */
     public Address caller(int index, @Nullable Address defaultSource) {
         Address via = null;
-        if (bytes.getLong(index * HEADER_BYTES + MSG_CONTROLLEN) > 0) {
-            lastLocal = PacketInfo.read(bytes, slot(index) + CONTROL, lastLocal);
+        if (controlBytes(index) > stampBytes(index)) {
+            lastLocal = PacketInfo.read(bytes, slot(index) + CONTROL + stampBytes(index), lastLocal);
             via = lastLocal.equals(defaultSource) ? null : lastLocal;
         }
         return SockAddr.read(bytes, slot(index) + PEER, recentPeers, via);
@@ -86,7 +87,20 @@ public final class Messages {
 
     /** To which of the host's addresses a datagram came, on a socket that is bound to 0.0.0.0. */
     public int localIp(int index) {
-        return PacketInfo.readIpv4(bytes, slot(index) + CONTROL);
+        return PacketInfo.readIpv4(bytes, slot(index) + CONTROL + stampBytes(index));
+    }
+
+    /** When a datagram reached this host, in Unix time, or 0 unless its socket {@link Socket#stampArrivals stamps them}. */
+    public long arrivedWallNs(int index) {
+        return stampBytes(index) == 0 ? 0 : ArrivalStamp.readWallNs(bytes, slot(index) + CONTROL);
+    }
+
+    private int stampBytes(int index) {
+        return controlBytes(index) > 0 && ArrivalStamp.isAt(bytes, slot(index) + CONTROL) ? ArrivalStamp.BYTES : 0;
+    }
+
+    private long controlBytes(int index) {
+        return bytes.getLong(index * HEADER_BYTES + MSG_CONTROLLEN);
     }
 
     public int count() {
@@ -129,7 +143,7 @@ public final class Messages {
 
     private void makeRoomToReceive(int index) {
         bytes.putInt(index * HEADER_BYTES + MSG_NAMELEN, SockAddr.MAX_BYTES);
-        bytes.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, PacketInfo.MAX_BYTES);
+        bytes.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, CONTROL_BYTES);
     }
 
     private static int slot(int index) {

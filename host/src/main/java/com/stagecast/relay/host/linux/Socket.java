@@ -89,6 +89,11 @@ public final class Socket implements AutoCloseable {
         }
     }
 
+    /** Has the kernel note when each datagram comes, for {@link Messages#arrivedWallNs}. */
+    public void stampArrivals() {
+        ArrivalStamp.request(this);
+    }
+
     /** What the kernel granted, in the terms of the request: it reports double, to cover its own overhead. */
     public int receiveBufferBytes() {
         return get(SOL_SOCKET, SO_RCVBUF).bytes().getInt(0) / 2;

@@ -1,12 +1,12 @@
 package com.stagecast.relay.host.send;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.Probe;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.web;
 
-import java.util.Arrays;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -19,6 +18,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package com.stagecast.relay.system.web;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -20,8 +18,10 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.web.Show.Packet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,7 +193,8 @@ class WhepFailoverTest {
         show.run(1000);
 
         Map<String, List<Packet>> bySpeaker = show.packets.stream().collect(Collectors.groupingBy(Packet::speakers));
-        assertThat(bySpeaker.get("a").getLast().arrivalNs()).isLessThan(bySpeaker.get("b").getFirst().captureNs());
+        assertThat(bySpeaker.get("a").getLast().arrivalNs())
+                .isLessThan(bySpeaker.get("b").getFirst().captureNs());
     }
 
     @Test

@@ -161,6 +161,16 @@ public final class SwarmShard implements Shard, AutoCloseable {
         }
 
         @Override
+        public void stampArrivals() {
+            client.stampArrivals();
+        }
+
+        @Override
+        public long unreadNs() {
+            return client.unreadNs();
+        }
+
+        @Override
         public void inSpareTime(Runnable work) {
             swarm.inSpareTime(() -> {
                 client.wake();
