@@ -41,6 +41,8 @@ final class Handshakes {
     /** Hellos with a token. They count as opening, so the guests bound them. */
     private final Queue<Waiting> waiting = new ArrayDeque<>();
 
+    private final TurnedAway turnedAway = new TurnedAway();
+
     private long lastAtWorkersNs;
     private @Nullable KeySet keysInForce;
 
@@ -159,6 +161,10 @@ final class Handshakes {
         } else if (guests == null) {
             env.counters().dropped("no_clients_here").increment();
             return false;
+        } else if (turnedAway.leftNs(id, env.nowNs()) > 0) {
+            env.counters().dropped("before_its_turn").increment();
+            acceptor.busy(from, id, turnedAway.leftNs(id, env.nowNs()));
+            return false;
         } else {
             boolean tooLate = caller == Caller.TOKEN && timeToOpenNs(waiting.size()) > guests.openWithinNs();
             busyForNs = guests.busyForNs(caller, tooLate ? Guests.TOO_MANY : count);
@@ -171,6 +177,7 @@ final class Handshakes {
 
     private void turnAway(Address from, long id, long forNs) {
         env.counters().dropped("busy").increment();
+        turnedAway.add(id, env.nowNs() + forNs);
         acceptor.busy(from, id, forNs);
     }
 

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one host's part of a {@link Plan}, from starting its nodes to writing its record. */
@@ -53,6 +54,7 @@ public final class HostRun implements Premises {
     private final Host self;
     private final long startMs;
     private final ClusterDir dir;
+    private final List<Node> firstNodes;
     private final Map<String, Address> ips = new HashMap<>();
     private final Director director = new Director();
 
@@ -73,6 +75,7 @@ public final class HostRun implements Premises {
                 throw new IllegalArgumentException(host + " cannot resolve " + each.address(), e);
             }
         }
+        firstNodes = plan.layout(this::ip).nodes();
         requireEnoughFiles();
         dir = new ClusterDir(Files.createDirectories(work).toAbsolutePath().resolve(host + "-" + startMs));
         if (!dir.exists()) {
@@ -201,6 +204,12 @@ public final class HostRun implements Premises {
     @Override
     public NodeConfig configOf(Node node) {
         return HostSecrets.config(node, plan.hosts().host(node.machine()));
+    }
+
+    /** A replacement takes over the cores of the server that it replaces. */
+    @Override
+    public long sharing(List<Node> nodes, Predicate<Node> kind) {
+        return Premises.super.sharing(firstNodes, kind);
     }
 
     @Override

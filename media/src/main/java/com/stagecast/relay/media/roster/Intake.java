@@ -19,6 +19,9 @@ public final class Intake {
     /** Those who hold a turn keep coming for 1.5 s, whatever the share. A quicker fall would overshoot, and idle the server. */
     private static final double STEEPEST_FALL = 0.8;
 
+    /** For a server of up to 8,000 seats. A larger one is taken to have more cores. */
+    private static final int JOINS_A_SECOND = 2000;
+
     private int share = ALL;
     private int taken;
     private int turnedAway;
@@ -35,11 +38,13 @@ public final class Intake {
     }
 
     /**
-     * How many of its free seats to offer until the next report. With a line at its door that is as many as it has just
-     * taken, so that a cold or slow server does not collect the crowd.
+     * How many of its free seats to offer until the next report: those that it could fill in a second. In a stampede time
+     * is short and seats are not, so an empty server is worth no more than another. With a line at its door it goes by
+     * what it has just taken, so that a cold or slow server does not collect the crowd.
      */
-    int offer(int free) {
-        return turnedAway > 0 || share < ALL ? Math.min(free, taken + 1) : free;
+    int offer(int free, int seats) {
+        int most = Math.min(free, Math.max(JOINS_A_SECOND, seats / 4));
+        return turnedAway > 0 || share < ALL ? Math.min(most, (taken + 1) * Peers.REPORTS_A_SECOND) : most;
     }
 
     /** Corrects the share by what has happened since the last call. It doubles if nobody was turned away. */

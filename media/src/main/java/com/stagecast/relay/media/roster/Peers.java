@@ -30,7 +30,9 @@ import java.util.stream.LongStream;
  * They tell each other directly, so none of it needs the directory.
  */
 public final class Peers {
-    private static final long REPORT_NS = 200 * Timing.MS;
+    static final int REPORTS_A_SECOND = 5;
+
+    private static final long REPORT_NS = Timing.SECOND / REPORTS_A_SECOND;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
     private final Env env;
     private final Mesh mesh;
@@ -188,7 +190,7 @@ public final class Peers {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
             takeStock();
-            int joins = intake.offer(Math.max(0, Math.min(seatsForNewcomers() - seatsTaken, room)));
+            int joins = intake.offer(Math.max(0, Math.min(seatsForNewcomers() - seatsTaken, room)), seats);
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
             Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, intake.nextShare(), crowds());

@@ -117,6 +117,7 @@ final class Admission {
         if (!applicant.isWaiting()) {
             return null;
         }
+        pace.share.onStandby();
         Pass pass = shown.pass();
         Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objection(pass);
         objection = objection != null ? objection : seats.renewals.objection(shown);

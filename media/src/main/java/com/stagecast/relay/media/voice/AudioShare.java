@@ -8,8 +8,11 @@ import com.stagecast.relay.protocol.wire.Timing;
  * a full server.
  */
 final class AudioShare {
-    /** With the door's answer and the standby's handshake, a join is some 15 datagrams, each dearer than audio. */
-    private static final int JOIN = 20;
+    /** With the door's answer, a join is some 9 datagrams, each dearer than audio. */
+    private static final int JOIN = 14;
+
+    /** Counted apart, since a new server gets thousands of them before it has listeners of its own. */
+    private static final int STANDBY = 8;
 
     /** A question and its answer, at a door and here. */
     private static final int REFUSAL = 4;
@@ -26,6 +29,10 @@ final class AudioShare {
 
     void onJoin() {
         joins += JOIN;
+    }
+
+    void onStandby() {
+        joins += STANDBY;
     }
 
     void onRefusal() {

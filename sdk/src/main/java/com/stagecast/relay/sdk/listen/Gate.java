@@ -23,6 +23,9 @@ final class Gate {
     /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
     private static final long REORDER_NS = 30 * Timing.MS;
 
+    /** A clock that was only read through a queue makes frames look older than they are, and is worth reading again. */
+    private static final long LOOSE_CLOCK_NS = Timing.MAX_AGE_NS / 4;
+
     /** The thread can be preempted between the last look at the clock and the application's first. */
     private static final long HAND_OVER_NS = 20 * Timing.MS;
 
@@ -222,6 +225,9 @@ final class Gate {
         if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
             tooOld = news ? place : tooOld;
             late += news ? 1 : 0;
+            if (news && !head.busy() && from.clock.bestRttNs() > LOOSE_CLOCK_NS) {
+                from.pingSoon();
+            }
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;

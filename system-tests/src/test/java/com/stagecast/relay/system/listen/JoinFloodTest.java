@@ -69,22 +69,40 @@ class JoinFloodTest {
         assertThat(visitors).allMatch(visitor -> visitor.played > 0 && !visitor.causes.contains(Cause.OVERLOADED));
     }
 
+    @Test
+    void aRepeatedQuestionTakesNoSecondTurn() {
+        offer(FLOOD_PER_SECOND, 1);
+        Address from = show.cluster.freshAddress();
+        Address to = show.nodes(Role.VOICE, 0).getFirst().process().address();
+        for (long afterNs = 0; afterNs < Timing.SECOND; afterNs += 10_000) {
+            show.world.after(afterNs, () -> show.world.send(from, to, probe(1)));
+        }
+        offer(FLOOD_PER_SECOND, 2);
+
+        assertThat(show.count("dropped_total:before_its_turn")).isPositive();
+        assertThat(show.count("locates_told_to_wait_total")).isZero();
+    }
+
     /** For the next second, bare probes stand in for the tens of thousands whom it takes to make a flood. */
     private void useUpTheTurns() {
-        byte[] probe = new Writer()
-                .u8(Datagram.PROBE)
-                .u64(1)
-                .u8(Datagram.VERSION)
-                .choice(Caller.TOKEN)
-                .padTo(400)
-                .toBytes();
         Address from = show.cluster.freshAddress();
         for (SimNode server : show.nodes(Role.VOICE, 0)) {
             for (long afterNs = 0; afterNs < Timing.SECOND; afterNs += 10_000) {
+                byte[] probe = probe(1 + afterNs);
                 show.world.after(
                         afterNs, () -> show.world.send(from, server.process().address(), probe));
             }
         }
+    }
+
+    private static byte[] probe(long session) {
+        return new Writer()
+                .u8(Datagram.PROBE)
+                .u64(session)
+                .u8(Datagram.VERSION)
+                .choice(Caller.TOKEN)
+                .padTo(400)
+                .toBytes();
     }
 
     private void offer(int perSecond, int seconds) {

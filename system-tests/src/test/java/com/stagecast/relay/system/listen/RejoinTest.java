@@ -2,8 +2,11 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,5 +35,39 @@ class RejoinTest {
         }
 
         assertThat(waitedMs).isLessThanOrEqualTo(3000);
+    }
+
+    /** Its questions wait in a queue, as they do in a stampede, so that all it learns of the server's clock is 380 ms out. */
+    @Test
+    void aListenerWhoJoinedThroughAQueueHearsSoonAfterItHasGone() {
+        Show show = new Show(1, 2, 1);
+        List<Phone> phones = IntStream.range(0, 20)
+                .mapToObj(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 60))
+                .toList();
+        phones.forEach(phone -> phone.uplinkNs = 380 * Timing.MS);
+        show.run(4000);
+        phones.forEach(phone -> phone.uplinkNs = 30 * Timing.MS);
+        show.run(600);
+
+        assertThat(phones).allMatch(phone -> phone.played > 0);
+    }
+
+    @Test
+    void anEmptyServerDrawsNoMoreOfACrowdThanTheOthers() {
+        Show show = new Show(Scale.of(1, 3, 3000), 1);
+        SimNode empty = show.nodes(Role.VOICE, 0).getFirst();
+        show.impose(empty, Show.MUTE);
+        show.run(1000);
+        IntStream.range(0, 2000).forEach(n -> show.phone(show.token("early" + n), ListenerOptions.DEFAULT, 20));
+        show.run(5000);
+        show.impose(empty, Conditions.NONE);
+        show.run(1000);
+
+        List<Phone> crowd = show.seat(1200, 20);
+
+        assertThat(crowd.stream()
+                        .filter(phone -> show.serverOf(phone).equals(empty))
+                        .count())
+                .isBetween(350L, 450L);
     }
 }

@@ -9,6 +9,7 @@ import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Where a drill's nodes live on this machine, and which of them do. */
 public interface Premises {
@@ -32,11 +33,14 @@ public interface Premises {
         return jvm;
     }
 
+    /** How many nodes of a kind share this machine's cores. */
+    default long sharing(List<Node> nodes, Predicate<Node> kind) {
+        return nodes.stream().filter(this::isHere).filter(kind).count();
+    }
+
     /** The voice servers here divide the cores between them, where each alone would start a sender for every core. */
     default ClusterFile clusterFile(List<Node> nodes, int framesPerDatagram, int cores) {
-        long servers = nodes.stream()
-                .filter(node -> node.has(Role.VOICE) && isHere(node))
-                .count();
+        long servers = sharing(nodes, node -> node.has(Role.VOICE));
         VoiceTuning tuning = tune(framesPerDatagram, Math.clamp(cores / Math.max(1, servers), 1, 8));
         return new ClusterFile(nodes.stream()
                 .map(node -> node.has(Role.VOICE) ? configOf(node).with(tuning) : configOf(node))

@@ -84,10 +84,8 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
         boolean light =
                 rooms <= LIGHT_ROOMS && listeners <= (node.has(Role.VOICE) ? LIGHT_LISTENERS : LIGHT_CONTROL_LISTENERS);
         // Left alone, each JVM would start compiler, collector and worker threads for the whole machine.
-        long neighbours = nodes().stream()
-                .filter(premises::isHere)
-                .filter(each -> each.roles().equals(node.roles()))
-                .count();
+        long neighbours =
+                Math.max(1, premises.sharing(nodes(), each -> each.roles().equals(node.roles())));
         long cores = Math.max(2, Runtime.getRuntime().availableProcessors() / neighbours);
         return (light ? Jvm.LIGHT : Jvm.LOADED)
                 .with("-XX:ActiveProcessorCount=" + cores)
