@@ -3,6 +3,7 @@ package com.stagecast.relay.sdk.listen;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Certificate;
@@ -48,6 +49,7 @@ final class Line implements Failover.Standby {
     private int busyAnswers;
     private long pingedNs;
     private long pingAtNs;
+    private long knockedNs;
     private long unansweredSinceNs;
     private long lastRttNs;
     private long rttNs;
@@ -118,9 +120,13 @@ final class Line implements Failover.Standby {
         return renewedNs > helloNs;
     }
 
-    /** Whether the server has surely forgotten this session, or soon will. */
+    /**
+     * Whether the server has forgotten this session, or soon will. That is sure if we were frozen and sent no ping. One
+     * that we did send may have renewed it, if audio still comes or its answer may be on the way.
+     */
     boolean hasLapsed(long nowNs) {
-        return nowNs - Math.max(renewedNs, dialedNs) >= Request.LEASE_MS * Timing.MS && !heard.isSound(nowNs);
+        boolean mayBeRenewed = unansweredSinceNs != 0 && (heard.isSound(nowNs) || unansweredNs(nowNs) < 2 * rttNs);
+        return nowNs - Math.max(renewedNs, dialedNs) >= Request.LEASE_MS * Timing.MS && !mayBeRenewed;
     }
 
     long rttNs() {
@@ -226,6 +232,19 @@ final class Line implements Failover.Standby {
         long firstNs = heard.promisedByNs() + waitNs + Math.floorMod(id, waitNs);
         long laterNs = Math.max(heardNs, pingedNs) + Math.max(Backoff.LONGEST_NS - rttNs, jam.waitNs(env.nowNs()));
         pingAtNs = Math.min(pingAtNs, pingedNs < firstNs ? firstNs : unansweredSinceNs == 0 ? laterNs : pingAtNs);
+    }
+
+    /**
+     * Sends one datagram in each long silence. The server ignores it unless it comes from a new address, so it costs a
+     * server that is only late next to nothing. Returns when to call again.
+     */
+    long knock(long nowNs) {
+        long atNs = heard.knockAtNs();
+        if (knockedNs < atNs && atNs <= nowNs) {
+            knockedNs = nowNs;
+            send(new Request.Proof(0, Mark.NONE));
+        }
+        return atNs > nowNs ? atNs : Long.MAX_VALUE;
     }
 
     /** Pings now, unless a ping is already being repeated. */

@@ -234,17 +234,21 @@ public final class ListenerMachine implements Machine {
         } else if (reply instanceof Reply.Renewed renewed && line == lines.server()) {
             search.credentials.onRenewed(renewed);
         } else if (reply instanceof Reply.Challenge challenge) {
-            onChallenge(line, challenge);
+            onChallenge(line, challenge, nowNs);
         } else if (reply instanceof Reply.End end) {
             onEnd(line, end, nowNs);
         }
     }
 
-    /** The request that drew it was not heard, so the proof asks for the audio that was missed. */
-    private void onChallenge(Line line, Reply.Challenge challenge) {
+    /** A new address explains the server's silence. So it is given time for its proof, and is asked for what was missed. */
+    private void onChallenge(Line line, Reply.Challenge challenge, long nowNs) {
+        Line server = lines.server();
         line.heard.onNewAddress();
-        boolean wantsAudio = line == lines.server() || failover.state() == Failover.State.ASKING;
-        line.send(new Request.Proof(challenge.nonce(), wantsAudio ? gate.mark() : Mark.NONE));
+        if (server != null) {
+            int trips = line == server ? 1 : 2;
+            server.heard.excuseUntil(nowNs + trips * server.rttNs() + Failover.TRIAL_NS / 4, nowNs);
+        }
+        line.send(new Request.Proof(challenge.nonce(), server == null || line == server ? gate.mark() : Mark.NONE));
         lines.onNewAddress(line);
     }
 
@@ -372,6 +376,9 @@ public final class ListenerMachine implements Machine {
     private long weigh(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
         long dueNs = Math.min(promiseDueNs(server, nowNs), promiseDueNs(standby, nowNs));
         boolean covered = standby != null && standby.heard.isSound(nowNs);
+        if (server != null && !covered) {
+            dueNs = Math.min(dueNs, server.knock(nowNs));
+        }
         if (server != null && !covered && nowNs >= server.heard.promisedByNs()) {
             // A request for cover finds out the same, if there is a standby to ask.
             server.onSilence(standby == null || standby.keys() == null ? Failover.TRIAL_NS / 12 : Failover.TRIAL_NS);

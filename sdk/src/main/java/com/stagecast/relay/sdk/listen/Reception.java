@@ -17,6 +17,9 @@ final class Reception {
     /** The cell notices a death without us, so a nearly full server can be given this much, rather than all ask for help. */
     private static final long HICCUP_NS = 60 * Timing.MS;
 
+    /** A new address may cost two round trips and 200 ms. */
+    private static final long KNOCK_NS = 170 * Timing.MS;
+
     /** How long a lost datagram counts against a server, and how far behind the other it may be. */
     private static final long FLAW_NS = 100 * Timing.MS;
 
@@ -141,6 +144,20 @@ final class Reception {
     /** What it sent to our old address says nothing about the link. */
     void onNewAddress() {
         playing = false;
+    }
+
+    /** If it is missed, that is not its fault, and it is waited for until then. */
+    void excuseUntil(long byNs, long nowNs) {
+        if (nowNs >= Math.min(overdueNs, promisedByNs)) {
+            promisedByNs = byNs;
+            overdueNs = isUnsteady() ? byNs : overdueNs;
+        }
+    }
+
+    /** When its silence is long enough to ask whether our address has changed: with the standby, or before it. */
+    long knockAtNs() {
+        long latestNs = audioNs + Math.max(KNOCK_NS, promiseNs + LEAST_SLACK_NS / 2);
+        return playing ? Math.min(promisedByNs, latestNs) : Long.MAX_VALUE;
     }
 
     /** Frames that it sent came, or never did. The second count is a difference of sequences, which may have jumped. */

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Playout;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -189,6 +190,56 @@ class PhoneTest {
 
         assertThat(phone.gapMs()).isLessThanOrEqualTo(gapMs);
         assertThat(phone.moves + phone.missed).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "90, 3", "140, 1", "200, 1", "200, 3"})
+    void aNewAddressCostsTwoRoundTripsAnd200MsAndTheStandbyNothing(int rttMs, int frames) {
+        Show show = new Show(1, 2, 5);
+        show.fixBundle(frames);
+        Phone phone = show.seat(1, rttMs).getFirst();
+
+        for (int change = 0; change < 5; change++) {
+            phone.rebind();
+            show.run(2013);
+        }
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(2L * rttMs + 200);
+        assertThat(show.count("standby_deliveries_total") + phone.moves).isZero();
+    }
+
+    @Test
+    void aNewAddressIsAsQuickWithNoStandby() {
+        Show show = new Show(1, 1, 5);
+        show.fixBundle(3);
+        Phone phone = show.seat(1, 200).getFirst();
+
+        phone.rebind();
+        show.run(2000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(2 * 200 + 200);
+    }
+
+    @Test
+    void anApplicationThatWakesAsItsSeatLapsesIsNotCutOffAgain() {
+        Show show = new Show(1, 2, 5);
+        List<Phone> crowd = show.seat(60, 200);
+        crowd.forEach(phone -> phone.process.pause());
+        show.run(4600); // the leases end within the next 2.4 s, or have just ended
+
+        crowd.forEach(phone -> phone.process.resume());
+        long wokeNs = show.world.nowNs();
+        for (Phone phone : crowd) {
+            phone.onPlay = frame -> {
+                if (ByteBuffer.wrap(frame.payload()).getLong(Long.BYTES) > wokeNs - 100 * Timing.MS) {
+                    phone.onPlay = _ -> {};
+                    phone.startCounting();
+                }
+            };
+        }
+        show.run(3000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
     }
 
     @Test
