@@ -63,6 +63,20 @@ final class Evidence {
                 .findFirst();
     }
 
+    /** Whether both faults of a second loss near this stretch found a victim in the cell. */
+    boolean lostTwice(String cell, long fromNs, long toNs) {
+        return programme
+                .secondLosses(fromNs, toNs)
+                .anyMatch(loss -> hit(loss.first(), cell) && hit(loss.second(), cell));
+    }
+
+    private boolean hit(int fault, String cell) {
+        return incidents.stream()
+                .filter(incident -> incident.id().equals(Incident.idOfFault(fault)))
+                .flatMap(incident -> incident.victims().stream())
+                .anyMatch(node -> node.startsWith(cell + "-"));
+    }
+
     /** The incident that had put a cell out of service during this stretch. */
     Optional<Incident> failureOf(String cell, long fromNs, long toNs) {
         return incidents.reversed().stream()

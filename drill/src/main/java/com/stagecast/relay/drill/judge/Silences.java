@@ -89,7 +89,7 @@ final class Silences {
         }
         Optional<String> near = evidence.near(gap.fromNs(), gap.toNs()).map(Incident::id);
         measure(Key.GAP_MS, gapMs, gap.toNs(), what, cell, near);
-        partsOf(gap.situation()).forEach(key -> tally.measure(key, gapMs, gap.toNs(), what));
+        partsOf(gap).forEach(key -> tally.measure(key, gapMs, gap.toNs(), what));
         for (Incident incident : evidence.incidents) {
             if (incident.noControl() && incident.overlaps(gap.fromNs(), gap.toNs())) {
                 tally.measure(Key.GAP_MS_WITH_NO_CONTROL, gapMs, gap.toNs(), what);
@@ -103,12 +103,14 @@ final class Silences {
     }
 
     /** The parts of {@code gap_ms} in which a gap counts. */
-    private static List<Key> partsOf(Situation situation) {
-        return switch (situation) {
+    private List<Key> partsOf(Period.Gap gap) {
+        boolean twice = evidence.lostTwice(gap.who().cell(), gap.fromNs(), gap.toNs());
+        return switch (gap.situation()) {
             case SETTLED -> List.of(Key.ORDINARY_GAP_MS, Key.SETTLED_GAP_MS);
             case ORDINARY -> List.of(Key.ORDINARY_GAP_MS);
             case AFTER_STALL -> List.of(Key.AFTER_STALL_GAP_MS);
-            case SECOND_LOSS -> List.of(Key.SECOND_LOSS_GAP_MS);
+            case SECOND_LOSS -> List.of(twice ? Key.SECOND_LOSS_GAP_MS : Key.ORDINARY_GAP_MS);
+            case SECOND_LOSS_AFTER_STALL -> List.of(twice ? Key.SECOND_LOSS_GAP_MS : Key.AFTER_STALL_GAP_MS);
         };
     }
 

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a scenario and its seed fix in advance. Every host and the judge work out the same one. Safe on any thread. */
 public final class Programme {
@@ -25,11 +26,18 @@ public final class Programme {
     private final List<RoomPlan> rooms = new ArrayList<>();
     private final List<List<Venue>> venuesByGroup = new ArrayList<>();
     private final int[] faultyTicksBefore;
-    private final long[] secondLossesNs;
+    private final List<SecondLoss> secondLosses;
     private final Overloads overloads;
     private final long periodNs;
     private final int periods;
     private int listeners;
+
+    /** Two faults, by their places in the scenario, and when the later one begins. */
+    public record SecondLoss(int first, int second, long atNs) {
+        private boolean touches(long fromNs, long toNs) {
+            return toNs >= atNs && fromNs <= atNs + AFTERMATH_NS;
+        }
+    }
 
     public Programme(Scenario scenario) {
         this.scenario = scenario;
@@ -54,14 +62,15 @@ public final class Programme {
         }
         Arrays.parallelPrefix(faultyTicksBefore, Integer::sum);
         overloads = new Overloads(scenario);
-        long[] lossesNs = scenario.faults().stream()
-                .filter(TimedFault::losesVoiceServer)
-                .mapToLong(TimedFault::atNs)
+        List<TimedFault> faults = scenario.faults();
+        int[] losses = IntStream.range(0, faults.size())
+                .filter(i -> faults.get(i).losesVoiceServer())
                 .toArray();
-        secondLossesNs = IntStream.range(1, lossesNs.length)
-                .filter(i -> lossesNs[i] - lossesNs[i - 1] < SECOND_LOSS_WITHIN_NS)
-                .mapToLong(i -> lossesNs[i])
-                .toArray();
+        secondLosses = IntStream.range(1, losses.length)
+                .mapToObj(i -> new SecondLoss(
+                        losses[i - 1], losses[i], faults.get(losses[i]).atNs()))
+                .filter(loss -> loss.atNs - faults.get(loss.first).atNs() < SECOND_LOSS_WITHIN_NS)
+                .toList();
     }
 
     public Scenario scenario() {
@@ -122,12 +131,11 @@ public final class Programme {
 
     /** Whether a stretch of time touches the second after a loss that came on the heels of another. */
     public boolean isSecondLoss(long fromNs, long toNs) {
-        for (long atNs : secondLossesNs) {
-            if (toNs >= atNs && fromNs <= atNs + AFTERMATH_NS) {
-                return true;
-            }
-        }
-        return false;
+        return !secondLosses.isEmpty() && secondLosses(fromNs, toNs).findAny().isPresent();
+    }
+
+    public Stream<SecondLoss> secondLosses(long fromNs, long toNs) {
+        return secondLosses.stream().filter(loss -> loss.touches(fromNs, toNs));
     }
 
     public Overloads overloads() {

@@ -234,9 +234,10 @@ public final class Ear {
     /** Of the silence since its last frame. */
     private Situation situation(long nowNs) {
         long sinceNs = hasHeard() ? lastPlayedNs : startNs;
+        boolean stalled = link.wasStalled(hasHeard() ? script.captureNs(lastSlot) : startNs, nowNs);
         if (programme.isSecondLoss(sinceNs, nowNs)) {
-            return Situation.SECOND_LOSS;
-        } else if (link.wasStalled(hasHeard() ? script.captureNs(lastSlot) : startNs, nowNs)) {
+            return stalled ? Situation.SECOND_LOSS_AFTER_STALL : Situation.SECOND_LOSS;
+        } else if (stalled) {
             return Situation.AFTER_STALL;
         }
         boolean settled = cleanLink && Math.max(seatedNs, link.disturbedNs()) <= sinceNs - SETTLED_AFTER_NS;

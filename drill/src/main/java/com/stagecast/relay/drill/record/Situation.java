@@ -7,6 +7,7 @@ public enum Situation {
     ORDINARY,
     /** Its link had stalled or its application had frozen, and it had played nothing newer since. */
     AFTER_STALL,
-    /** A second voice server had just been lost. */
-    SECOND_LOSS
+    /** The scenario had just taken a second voice server. The judge checks that both losses hit the listener's cell. */
+    SECOND_LOSS,
+    SECOND_LOSS_AFTER_STALL
 }

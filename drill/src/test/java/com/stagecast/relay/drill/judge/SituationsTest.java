@@ -31,9 +31,17 @@ class SituationsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4.9, 620, 220", "5, NaN, 620"})
-    void aLossIsASecondOneOnlyWithinASecondOfTheFirst(double secondAtS, double secondMs, double ordinaryMs) {
+    @CsvSource({
+        "4.9, cell-1-voice-2, 620, 220",
+        "5, cell-1-voice-2, NaN, 620",
+        "4.9, cell-10-voice-2, NaN, 620",
+        "4.9, , NaN, 620"
+    })
+    void aLossIsASecondOneOnlyInTheSameCellWithinASecondOfTheFirst(
+            double secondAtS, String victim, double secondMs, double ordinaryMs) {
         Broadcast run = new Broadcast(2, LOSS.formatted(4) + LOSS.formatted(secondAtS));
+        run.incidents.add(crash(0, 4, List.of("cell-1-voice-1")));
+        run.incidents.add(crash(1, secondAtS, victim == null ? List.of() : List.of(victim)));
         miss(run, run.seat(), 4, 10);
         miss(run, run.seat(), secondAtS, 30);
         Report report = run.judge();
@@ -46,18 +54,8 @@ class SituationsTest {
     @Test
     void concealedAudioIsGivenForLossyLinksTooAndForEachFault() {
         Broadcast run = new Broadcast(2, LOSS.formatted(3) + LOSS.formatted(7));
-        for (int i = 0; i < 2; i++) {
-            run.incidents.add(new Incident(
-                    Incident.idOfFault(i),
-                    "crash",
-                    (3 + 4 * i) * SECOND,
-                    (4 + 4 * i) * SECOND,
-                    List.of(),
-                    List.of(),
-                    false,
-                    false,
-                    0));
-        }
+        run.incidents.add(crash(0, 3, List.of()));
+        run.incidents.add(crash(1, 7, List.of()));
         for (boolean clean : List.of(true, false)) {
             Ear ear = run.seat("cell-1", clean);
             int from = run.firstSlot;
@@ -88,6 +86,12 @@ class SituationsTest {
 
         assertThat(report.value(Key.DELIVERED_UNDER_OVERLOAD)).isCloseTo((0.5 + 0.25) / 2, within(0.01));
         assertThat(report.value(Key.JOINS_WHILE_THROTTLED)).isEqualTo(1);
+    }
+
+    private static Incident crash(int fault, double atS, List<String> victims) {
+        long atNs = Math.round(atS * SECOND);
+        return new Incident(
+                Incident.idOfFault(fault), "crash", atNs, atNs + SECOND, victims, List.of(), false, false, 0);
     }
 
     private static void miss(Broadcast run, Ear ear, double fromS, int frames) {
