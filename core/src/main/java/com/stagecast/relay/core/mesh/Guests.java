@@ -10,6 +10,9 @@ public interface Guests {
     /** Stands for the number of hellos being decrypted when the next would not be opened in time, however few they are. */
     int TOO_MANY = 1 << 30;
 
+    /** In place of a time to stay away: the client should try another server. It is 0 ms on the wire. */
+    long ELSEWHERE = 1;
+
     /**
      * Decides, before any costly work, whether to take another handshake.
      *

@@ -110,6 +110,11 @@ public final class Peers {
         return needsDirectory ? forJoins : forTickets;
     }
 
+    /** Whether the doors have another server to offer a newcomer. */
+    public boolean hasSeatElsewhere() {
+        return placement(true).hasSeatBesides(self.name());
+    }
+
     /** Those of some servers that want one more newcomer, which is all of them unless joins are flooding in. */
     public List<Node> welcoming(List<Node> servers, RandomGenerator random) {
         if (!anyFlooded) {

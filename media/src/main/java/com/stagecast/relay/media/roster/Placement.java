@@ -41,6 +41,10 @@ public final class Placement {
         return live;
     }
 
+    boolean hasSeatBesides(String name) {
+        return withSeats.stream().anyMatch(server -> !server.node().name().equals(name));
+    }
+
     /** Up to {@code count} servers with a free seat, best first, for a room with this many listeners in the cell. */
     public List<Node> pick(long room, long listeners, int count, RandomGenerator random) {
         int width = width(listeners);

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.media.roster.Roster;
@@ -80,6 +81,9 @@ final class Admission {
             return 0;
         }
         pace.share.onRefusal();
+        if (seats.isFull() && roster.peers().hasSeatElsewhere()) {
+            return Guests.ELSEWHERE;
+        }
         if (!seats.isFull()) {
             pace.onRush();
         }

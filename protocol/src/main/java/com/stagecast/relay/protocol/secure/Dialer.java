@@ -27,9 +27,11 @@ public final class Dialer {
     private final long id;
     private final long startedNs;
     private byte[] message;
+    private long firstRetryNs = FIRST_RETRY_NS;
     private long retryNs = FIRST_RETRY_NS;
     private long sendAtNs;
     private long busyForNs;
+    private boolean sentAway;
     private @Nullable Session session;
     private @Nullable Certificate peer;
     private byte[] binding = new byte[0];
@@ -63,6 +65,12 @@ public final class Dialer {
                 .toBytes();
     }
 
+    /** Repeats nothing before an answer is overdue, for a caller who knows how long one takes. */
+    public void expectAnswersIn(long answerNs) {
+        firstRetryNs = Math.min(Math.max(FIRST_RETRY_NS, answerNs * 3 / 2), LONGEST_RETRY_NS);
+        retryNs = firstRetryNs;
+    }
+
     /** The session number, which follows the type in every datagram of this handshake and of its session. */
     public long id() {
         return id;
@@ -91,10 +99,17 @@ public final class Dialer {
         return busyForNs;
     }
 
+    /** Whether the server has said that it has no seat, and that waiting will not help. */
+    public boolean isSentAway() {
+        return sentAway;
+    }
+
     /** Takes an {@code OFFER} or a {@code BUSY} whose type and session have been read. */
     public void onDatagram(int type, Reader in) {
         if (type == Datagram.BUSY) {
-            busyForNs = Math.max(1, in.u16()) * Timing.MS;
+            int forMs = in.u16();
+            sentAway = forMs == 0;
+            busyForNs = Math.max(1, forMs) * Timing.MS;
         } else if (type == Datagram.OFFER && session == null) {
             onOffer(in);
         }
@@ -137,7 +152,7 @@ public final class Dialer {
         message = hello.toBytes();
         session = keys.atDialer(to);
         peer = certificate;
-        retryNs = FIRST_RETRY_NS;
+        retryNs = firstRetryNs;
         sendAtNs = 0;
     }
 

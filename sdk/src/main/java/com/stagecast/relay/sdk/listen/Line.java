@@ -73,6 +73,18 @@ final class Line implements Failover.Standby {
         heardNs = dialedNs;
     }
 
+    /** See {@link Dialer#expectAnswersIn}. */
+    Line expecting(long answerNs) {
+        if (dialer != null) {
+            dialer.expectAnswersIn(answerNs);
+        }
+        return this;
+    }
+
+    boolean isSentAway() {
+        return dialer != null && dialer.isSentAway();
+    }
+
     String server() {
         return server;
     }

@@ -291,7 +291,8 @@ public final class ListenerMachine implements Machine {
     private boolean dial(Reply.Standby standby, String behind) {
         Line dialled = search.dial(standby, behind);
         if (dialled != null) {
-            lines.standBy(dialled);
+            Line server = lines.server();
+            lines.standBy(dialled.expecting(server == null ? 0 : server.rttNs()));
         }
         return dialled != null;
     }

@@ -200,7 +200,11 @@ final class Search implements Locator.Events {
             busyAnswersShown = line.busyAnswers();
             onSetback.accept(Cause.OVERLOADED, false);
         }
-        if (line != null && line.hasWaitedInVain(nowNs)) {
+        if (line != null && line.isSentAway()) {
+            hangUp();
+            onSetback.accept(Cause.OVERLOADED, false);
+            dialNext(0);
+        } else if (line != null && line.hasWaitedInVain(nowNs)) {
             hangUp();
             candidates = List.of(); // by now the door knows better
             dialNext(0);
@@ -291,7 +295,8 @@ final class Search implements Locator.Events {
             failures++;
             return;
         }
-        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(usesTicket(), ""));
+        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(usesTicket(), ""))
+                .expecting(locator.answerNs());
         busyAnswersShown = 0;
         candidates = candidates.subList(1, candidates.size());
     }

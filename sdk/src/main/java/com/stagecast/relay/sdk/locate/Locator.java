@@ -26,18 +26,24 @@ import org.jspecify.annotations.Nullable;
  * finds something or is stopped. No single door is believed when it says no, and each attempt starts at another.
  */
 public final class Locator {
-    private static final long FIRST_ROUND_NS = 80 * Timing.MS;
+    private static final long DOOR_ROUND_NS = 130 * Timing.MS;
+    private static final long SAME_DOOR_AFTER_NS = 350 * Timing.MS;
+
+    /** A round grows by one part in this many of the silence so far. */
+    private static final int SLOWING = 50;
+
+    /** Short enough to be in within a second of a link's return. */
+    private static final long LONGEST_DOOR_ROUND_NS = 500 * Timing.MS;
+
+    /** For this long, another door may know better than one that refuses, and silence is no news. */
+    private static final long VERDICT_AFTER_NS = 900 * Timing.MS;
+
     private static final long SHORTEST_ROUND_NS = 60 * Timing.MS;
     private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
     private static final double GOLDEN_SECTION = 0.382;
-    private static final int ROUNDS_AT_DOORS = 5;
-    private static final int SECOND_TRY_ROUND = 3;
-    private static final int SILENT_ROUNDS_TO_BE_WARY = 3;
     private static final int ROUNDS_AT_CELLS = 4;
     private static final long FIRST_PAUSE_NS = 200 * Timing.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
-    private static final long LONGEST_SILENT_PAUSE_NS = 3 * Timing.SECOND;
-    private static final long WARY_FOR_NS = 15 * Timing.SECOND;
     private static final long AVOID_FOR_NS = 15 * Timing.SECOND;
 
     private final Env env;
@@ -54,7 +60,6 @@ public final class Locator {
     private Locate.@Nullable Purpose purpose;
     private String preferredCell = "";
     private int failures;
-    private long waryUntilNs;
     private long leastRoundNs;
     private long answerNs;
     private @Nullable Attempt attempt;
@@ -68,7 +73,7 @@ public final class Locator {
         /** The room's brokers. One is null while its lane has none. */
         default void onBrokers(@Nullable Address laneA, @Nullable Address laneB) {}
 
-        /** An attempt has failed, and another will follow. The reason is null if no door answered at all. */
+        /** Nothing has been found yet, and the search goes on. The reason is null if no door answered at all. */
         default void onDelayed(@Nullable Reason reason) {}
     }
 
@@ -76,9 +81,9 @@ public final class Locator {
         final long nonce;
         final long startedNs;
         final Map<Address, Long> askedNs = new HashMap<>();
-        long roundNs = FIRST_ROUND_NS;
+        long verdictNs;
+        long roundNs;
         int rounds;
-        int questions;
 
         @Nullable
         Reason refusal;
@@ -117,7 +122,6 @@ public final class Locator {
         doors = present;
         startAtAnyDoor();
         if (allNew && purpose != null && (attempt == null || attempt.shortlist == null)) {
-            waryUntilNs = 0;
             start(purpose, preferredCell);
         }
     }
@@ -151,7 +155,7 @@ public final class Locator {
         avoidUntilNs = env.nowNs() + AVOID_FOR_NS;
     }
 
-    /** Asks one door at a time, and waits this long for each; 0 goes back to the usual pace. */
+    /** Waits this long for each door; 0 goes back to the usual pace. */
     public void slowDown(long roundNs) {
         leastRoundNs = roundNs;
     }
@@ -191,6 +195,7 @@ public final class Locator {
         if (dueNs != Long.MAX_VALUE && env.nowNs() >= dueNs) {
             if (attempt == null) {
                 attempt = new Attempt(env.random().nextLong(), env.nowNs());
+                attempt.verdictNs = verdictNs(env.nowNs());
             }
             nextRound(attempt);
         }
@@ -207,45 +212,45 @@ public final class Locator {
 
     private void nextRound(Attempt current) {
         Shortlist shortlist = current.shortlist;
-        if (current.rounds == (shortlist == null ? ROUNDS_AT_DOORS : ROUNDS_AT_CELLS)) {
-            fail(shortlist == null ? current.refusal : shortlist.refusal());
-            return;
-        }
-        if (shortlist == null && current.refusal == null && current.rounds >= SILENT_ROUNDS_TO_BE_WARY) {
-            waryUntilNs = env.nowNs() + WARY_FOR_NS;
-        }
-        current.rounds++;
-        dueNs = env.nowNs() + Math.max(current.roundNs, leastRoundNs);
         if (shortlist == null) {
-            askDoors(current);
-            current.roundNs = current.roundNs * 3 / 2;
+            askADoor(current);
+        } else if (current.rounds++ == ROUNDS_AT_CELLS) {
+            fail(shortlist.refusal());
         } else {
+            dueNs = env.nowNs() + Math.max(current.roundNs, leastRoundNs);
             shortlist.nextRound();
             advance(current, shortlist);
         }
     }
 
-    /** One door, then two more, then three. Those that earlier answers named join in, in case the URL's are gone. */
-    private void askDoors(Attempt current) {
-        Locate.Step step = failures == 0 ? Locate.Step.FIRST : Locate.Step.AGAIN;
-        // A silent door may be swamped, so each is asked twice at most, and the second time only after a long wait.
-        int allowed = doors.size() * (current.rounds < SECOND_TRY_ROUND ? 1 : 2) - current.questions;
-        int width = isWary() ? 1 : current.rounds;
-        for (int left = Math.min(width, allowed); left > 0; left--) {
-            current.questions++;
-            nextDoor = (nextDoor + doorStride) % doors.size();
-            ask(current, doors.get(nextDoor), step);
+    /**
+     * Silence may be a swamped door, which more questions at once would hurt, or a burst of loss, which only further
+     * questions outlast. So they go one at a time and without a pause, and a late answer to any of them counts.
+     */
+    private void askADoor(Attempt current) {
+        long nowNs = env.nowNs();
+        boolean isOverdue = nowNs >= current.verdictNs;
+        if (isOverdue && current.refusal != null) {
+            fail(current.refusal);
+            return;
         }
-        // A wary client asks one learned door, in every other round.
-        int learnedWidth = isWary() ? 1 - current.rounds % 2 : current.rounds - 1;
-        for (int left = learnedDoors.isEmpty() ? 0 : learnedWidth; left > 0; left--) {
-            ask(current, learnedDoors.get(env.random().nextInt(learnedDoors.size())), step);
+        // Doors that earlier answers named take turns with the URL's, in case those are gone.
+        boolean learned = current.rounds++ % 2 == 1 && !learnedDoors.isEmpty();
+        nextDoor = learned ? nextDoor : (nextDoor + doorStride) % doors.size();
+        Address door = learned ? learnedDoors.get(env.random().nextInt(learnedDoors.size())) : doors.get(nextDoor);
+        ask(current, door, failures == 0 ? Locate.Step.FIRST : Locate.Step.AGAIN);
+        long roundNs = Math.max(DOOR_ROUND_NS, SAME_DOOR_AFTER_NS / Math.max(doors.size(), learnedDoors.size()));
+        roundNs = Math.min(LONGEST_DOOR_ROUND_NS, roundNs + (nowNs - current.startedNs) / SLOWING);
+        dueNs = nowNs + Math.max(roundNs + Math.floorMod(current.nonce, roundNs / 4), leastRoundNs);
+        if (isOverdue) {
+            current.verdictNs = verdictNs(nowNs);
+            failures = Math.max(1, failures);
+            events.onDelayed(null);
         }
     }
 
-    /** Doors that have lately been silent are more likely behind a full network than dead, and more questions hurt. */
-    private boolean isWary() {
-        return env.nowNs() < waryUntilNs || leastRoundNs > 0;
+    private long verdictNs(long nowNs) {
+        return nowNs + Math.max(VERDICT_AFTER_NS, ROUNDS_AT_CELLS * leastRoundNs);
     }
 
     private void onSeats(Attempt current, Route.Seats seats) {
@@ -253,7 +258,7 @@ public final class Locator {
             long now = env.nowNs();
             current.shortlist = new Shortlist(avoidedLast(seats.referrals()));
             current.rounds = 1;
-            current.roundNs = Math.min(LONGEST_ROUND_NS, SHORTEST_ROUND_NS + (now - current.startedNs) * 3 / 2);
+            current.roundNs = Math.min(LONGEST_ROUND_NS, SHORTEST_ROUND_NS + answerNs * 3 / 2);
             dueNs = now + Math.max(current.roundNs, leastRoundNs);
             learnedDoors = seats.referrals().stream()
                     .flatMap(referral -> referral.doors().stream().limit(2))
@@ -287,14 +292,13 @@ public final class Locator {
         return ordered;
     }
 
-    private void fail(@Nullable Reason reason) {
-        long longestNs = reason == null ? LONGEST_SILENT_PAUSE_NS : LONGEST_PAUSE_NS;
-        long pauseNs = Math.min(longestNs, FIRST_PAUSE_NS << Math.min(failures, 8));
+    private void fail(Reason reason) {
+        long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
         pause(pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4), reason);
     }
 
-    private void pause(long forNs, @Nullable Reason reason) {
-        failures += reason == null ? 2 : 1;
+    private void pause(long forNs, Reason reason) {
+        failures++;
         attempt = null;
         dueNs = env.nowNs() + forNs;
         events.onDelayed(reason);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Three cells of four doors, 20 ms away, which all recommend the cells in the order 0, 1, 2. */
 class LocatorTest {
     private static final long RTT_NS = 20 * MS;
+    private static final long DOOR_ROUND_NS = 170 * MS;
     private static final List<Route.Referral> REFERRALS = IntStream.range(0, 3)
             .mapToObj(cell -> new Route.Referral("c" + cell, doors(cell)))
             .toList();
@@ -34,18 +35,20 @@ class LocatorTest {
     private final Map<Address, Route> answers = new HashMap<>();
     private final List<Client> clients = new ArrayList<>();
     private int questions;
+    private int questionsLost;
+    private long lagNs;
 
     @BeforeEach
     void startDoors() {
         world.setNetwork((from, to, bytes, arrive) -> {
             if (bytes.length != Locate.BYTES) {
-                arrive.accept(RTT_NS);
+                arrive.accept(RTT_NS + lagNs);
                 return;
             }
             questions++;
             Reader in = new Reader(bytes);
             in.u8();
-            if (answers.containsKey(to)) {
+            if (answers.containsKey(to) && questions > questionsLost) {
                 world.send(
                         to, from, answers.get(to).write(new Writer(), in.u64()).toBytes());
             }
@@ -163,7 +166,22 @@ class LocatorTest {
         clients.clear();
         IntStream.range(30, 60).forEach(i -> clients.add(new Client(i, url)));
 
-        assertAllFind("c0", 150 * MS);
+        assertAllFind("c0", 2 * DOOR_ROUND_NS + 2 * RTT_NS);
+    }
+
+    @Test
+    void doorsThatLagGetNoStormOfQuestions() {
+        lagNs = 230 * MS;
+        IntStream.range(0, 3).forEach(cell -> answers.put(doors(cell).get(0), answers.get(doors(0).get(0))));
+        assertAllFind("c0", lagNs + RTT_NS + MS);
+        assertThat(questions).isEqualTo(2 * clients.size());
+    }
+
+    @Test
+    void outlastsABurstOfTwentyFiveLostQuestionsWithinFiveSeconds() {
+        clients.subList(1, clients.size()).clear();
+        questionsLost = 25;
+        assertAllFind("c0", 5 * SECOND);
     }
 
     private void assertAllFind(String cell, long withinNs) {
