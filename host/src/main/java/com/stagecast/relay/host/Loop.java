@@ -135,6 +135,11 @@ public abstract class Loop implements AutoCloseable {
         return precedence.take();
     }
 
+    /** Has one more descriptor wake the thread, for good. Call it on that thread. */
+    protected final void watch(int fd) {
+        waiter.watch(fd);
+    }
+
     /** Shows that a long turn is getting on. */
     final void advance() {
         precedence.advance();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host;
 
+import java.util.stream.Stream;
 import com.stagecast.relay.host.linux.Background;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
@@ -45,12 +46,13 @@ public final class MachineLoop extends Loop implements Env {
     private final Counter oversize = counters().dropped("oversize_datagram");
     private final Int2ObjectMap<Port> extrasByFd = new Int2ObjectOpenHashMap<>();
 
-    /** Kept apart from the main socket, since being in an epoll set makes each send dearer. */
+    /** Kept apart from the sockets that fan out, since being in an epoll set makes each send dearer. */
     private final Epoll extraSockets;
 
     private final Port main;
     private final @Nullable Address defaultSource;
     private Port[] extras = {};
+    private Port[] fanningOut = {};
     private long gatherUntilNs;
 
     private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
@@ -123,7 +125,9 @@ public final class MachineLoop extends Loop implements Env {
     /** Opens another socket, for another machine that shares this thread. Call it on the loop's thread. */
     public Port open(Address local) throws IOException {
         Socket socket = Socket.udp(local);
-        return add(new Port(this, socket, Sending.UDP.open(socket, counters()), true));
+        Port port = add(new Port(this, socket, Sending.UDP.open(socket, counters()), true));
+        extraSockets.add(socket);
+        return port;
     }
 
     /**
@@ -131,13 +135,15 @@ public final class MachineLoop extends Loop implements Env {
      * datagrams at any time, so leave it to the loop to close.
      */
     public Port openForFanOut(int number) throws IOException {
-        return add(new Port(this, Socket.udp(address().withPort(number)), main.outlet(), false));
+        Port port = add(new Port(this, Socket.udp(address().withPort(number)), main.outlet(), false));
+        watch(port.socket().fd());
+        fanningOut = Stream.concat(Stream.of(fanningOut), Stream.of(port)).toArray(Port[]::new);
+        return port;
     }
 
-    private Port add(Port port) throws IOException {
+    private Port add(Port port) {
         Socket socket = port.socket();
         socket.requestBuffers(BUFFER_BYTES);
-        extraSockets.add(socket);
         extrasByFd.put(socket.fd(), port);
         extras = extrasByFd.values().toArray(Port[]::new);
         return port;
@@ -199,7 +205,10 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     protected long turn() {
         receive(main);
-        int ready = extras.length == 0 ? 0 : extraSockets.poll();
+        for (Port port : fanningOut) {
+            receive(port);
+        }
+        int ready = extras.length == fanningOut.length ? 0 : extraSockets.poll();
         for (int i = 0; i < ready; i++) {
             Port port = extrasByFd.get(extraSockets.readyFd(i));
             if (port != null) {

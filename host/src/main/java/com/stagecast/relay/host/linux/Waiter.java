@@ -12,21 +12,28 @@ public final class Waiter implements AutoCloseable {
     private static final int POLLS = 32;
     private static final int POLL_BYTES = 8;
 
-    private final Memory memory;
-    private final int polls;
+    private static final int MOST_POLLS = 8;
+
+    private final Memory memory = Memory.allocate(POLLS + MOST_POLLS * POLL_BYTES);
     private final int eventFd;
+    private int polls;
     private boolean closed;
 
     public Waiter(int... watchedFds) throws IOException {
         long fd = Syscall.EVENTFD2.call(0, Syscall.CLOEXEC | Syscall.NONBLOCK, 0);
         eventFd = (int) Syscall.check(fd, "open an eventfd");
-        polls = 1 + watchedFds.length;
-        memory = Memory.allocate(POLLS + polls * POLL_BYTES);
         memory.bytes().putLong(ONE, 1);
-        for (int i = 0; i < polls; i++) {
-            int at = POLLS + i * POLL_BYTES;
-            memory.bytes().putInt(at, i == 0 ? eventFd : watchedFds[i - 1]).putShort(at + 4, POLLIN);
+        watch(eventFd);
+        for (int watchedFd : watchedFds) {
+            watch(watchedFd);
         }
+    }
+
+    /** For the thread that sleeps. The descriptor must stay open for as long as it does. */
+    public void watch(int fd) {
+        int at = POLLS + polls * POLL_BYTES;
+        memory.bytes().putInt(at, fd).putShort(at + 4, POLLIN);
+        polls++;
     }
 
     /** The timeout is exact to the kernel's timer slack, 50 µs by default. */
