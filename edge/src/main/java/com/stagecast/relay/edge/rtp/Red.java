@@ -15,7 +15,7 @@ public final class Red {
 
     /** Null if the earlier payload is too many ticks ago, or the two do not fit one datagram. */
     public static byte @Nullable [] of(int payloadType, byte[] earlier, int ticksAgo, byte[] payload) {
-        int bytes = RtpHeader.BYTES + HEADER_BYTES + earlier.length + payload.length + GcmSealer.TAG_BYTES;
+        int bytes = RtpHeader.BYTES + HEADER_BYTES + earlier.length + payload.length + Srtp.LONGEST_TAG_BYTES;
         if (ticksAgo <= 0 || ticksAgo > MAX_OFFSET || earlier.length > MAX_BLOCK_BYTES || bytes > Datagram.MAX_BYTES) {
             return null;
         }

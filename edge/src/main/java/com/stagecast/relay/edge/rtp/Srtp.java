@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One direction of SRTP, or of SRTCP. The packet index is the nonce, so no two packets may be sealed under one index. */
 public final class Srtp {
+    static final int LONGEST_TAG_BYTES = 16;
+
     private static final int SSRC_OFFSET = 8;
     private static final int LABEL_CIPHER = 0;
     private static final int LABEL_AUTH = 1;
@@ -166,26 +168,26 @@ public final class Srtp {
 
     /** RFC 7714. */
     private final class Gcm implements Transform {
-        private final GcmSealer sealer = new GcmSealer(key);
-        private final Cipher opener = Cipher.getInstance("AES/GCM/NoPadding");
-
-        Gcm() throws GeneralSecurityException {}
-
         @Override
         public int tagBytes() {
-            return GcmSealer.TAG_BYTES;
+            return LONGEST_TAG_BYTES;
         }
 
         @Override
         public void seal(byte[] packet, int headerBytes, byte[] payload, long index) throws GeneralSecurityException {
-            sealer.seal(nonce, packet, headerBytes, payload);
+            start(Cipher.ENCRYPT_MODE, packet, headerBytes).doFinal(payload, 0, payload.length, packet, headerBytes);
         }
 
         @Override
         public byte[] open(byte[] packet, int headerBytes, int length, long index) throws GeneralSecurityException {
-            opener.init(Cipher.DECRYPT_MODE, key, new GCMParameterSpec(8 * tagBytes(), nonce));
-            opener.updateAAD(packet, 0, headerBytes);
-            return opener.doFinal(packet, headerBytes, length - headerBytes);
+            return start(Cipher.DECRYPT_MODE, packet, headerBytes).doFinal(packet, headerBytes, length - headerBytes);
+        }
+
+        private Cipher start(int mode, byte[] packet, int headerBytes) throws GeneralSecurityException {
+            Cipher cipher = GcmCiphers.get();
+            cipher.init(mode, key, new GCMParameterSpec(8 * tagBytes(), nonce));
+            cipher.updateAAD(packet, 0, headerBytes);
+            return cipher;
         }
     }
 

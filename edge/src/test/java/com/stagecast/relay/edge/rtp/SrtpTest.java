@@ -1,5 +1,10 @@
 package com.stagecast.relay.edge.rtp;
 
+import net.jqwik.api.lifecycle.BeforeTry;
+import org.junit.jupiter.api.BeforeEach;
+import org.conscrypt.Conscrypt;
+import java.security.Security;
+import java.security.Provider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +26,16 @@ class SrtpTest {
     private static final HexFormat HEX = HexFormat.of();
     private static final byte[] HEADER = HEX.parseHex("800f1234decafbadcafebabe");
     private static final byte[] PAYLOAD = HEX.parseHex("ab".repeat(16));
+
+    private static final Provider JDK = Security.getProvider("SunJCE");
+    private static final Provider BORING_SSL = Conscrypt.newProvider();
+
+    /** A cipher refuses to seal twice running under one key and nonce, so each case gets a new one. */
+    @BeforeEach
+    @BeforeTry
+    void useBoringSsl() {
+        GcmCiphers.use(BORING_SSL);
+    }
 
     @Test
     void sealsWithAesCmAsLibsrtpDoes() {
@@ -64,16 +79,21 @@ class SrtpTest {
         assertThat(receiver.open(packet, RtpHeader.BYTES, at, index)).isNull();
         packet[at] ^= 1;
         assertThat(receiver.open(packet, RtpHeader.BYTES, packet.length, index)).isNull();
+        packet[at] ^= 1;
+        assertThat(receiver.open(packet, RtpHeader.BYTES, packet.length, index)).isEqualTo(PAYLOAD);
     }
 
     @Property(seed = "1", tries = 2000)
-    void theJdksGcmOpensWhatOursSealsAtAnyLength(
+    void theJdkAndBoringSslOpenWhatTheOtherSealsAtAnyLength(
+            @ForAll boolean jdkSeals,
             @ForAll @Size(16) byte[] secret,
             @ForAll @Size(min = 12, max = 50) byte[] header,
             @ForAll @Size(max = 1100) byte[] payload) {
         SrtpKey key = new SrtpKey(Profile.AES_128_GCM, secret, new byte[12]);
         Writer packet = new Writer().raw(header);
+        GcmCiphers.use(jdkSeals ? JDK : BORING_SSL);
         new Srtp(key).seal(packet, payload, 7);
+        GcmCiphers.use(jdkSeals ? BORING_SSL : JDK);
 
         assertThat(new Srtp(key).open(packet.array(), header.length, packet.length(), 7))
                 .isEqualTo(payload);

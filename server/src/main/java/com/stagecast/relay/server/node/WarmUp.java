@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.edge.rtp.GcmCiphers;
+import org.conscrypt.Conscrypt;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
@@ -60,7 +62,7 @@ final class WarmUp implements Env {
 
     /** Real joins teach the compiler as well and need the core, so it stops once they come. */
     static void run(Counter realJoins) {
-        useNativeCurves();
+        useBoringSsl();
         long untilNs = System.nanoTime() + LONGEST_NS;
         WarmUp warmUp = new WarmUp();
         for (int i = 0; i < JOINS && realJoins.value() < ENOUGH_REAL_JOINS && System.nanoTime() - untilNs < 0; i++) {
@@ -68,12 +70,13 @@ final class WarmUp implements Env {
         }
     }
 
-    /** Loading them takes 70 ms, which the first listeners need not wait for. */
-    private static void useNativeCurves() {
+    /** Loading it takes 70 ms, which the first listeners need not wait for. */
+    private static void useBoringSsl() {
         try {
             Curves.use(new NativeCurves());
+            GcmCiphers.use(Conscrypt.newProvider());
         } catch (UnsatisfiedLinkError e) {
-            LOG.warn("joins will cost more CPU: BoringSSL needs glibc, and a java.io.tmpdir that is not noexec", e);
+            LOG.warn("joins and WebRTC will cost more CPU: BoringSSL needs glibc, and a java.io.tmpdir that is not noexec", e);
         }
     }
 
