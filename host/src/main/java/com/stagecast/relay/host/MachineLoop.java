@@ -1,6 +1,5 @@
 package com.stagecast.relay.host;
 
-import java.util.stream.Stream;
 import com.stagecast.relay.host.linux.Background;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

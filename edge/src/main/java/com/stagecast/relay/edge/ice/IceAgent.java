@@ -89,8 +89,11 @@ public final class IceAgent {
         return true;
     }
 
-    /** Repeats a lost check, and asks the client for a sign of life once it has been silent for this long. */
-    public void tend(long askAfterNs) {
+    /**
+     * Repeats a lost check, and asks the client for a sign of life once it has been silent for this long. Returns until when
+     * it has nothing to do, unless a message comes.
+     */
+    public long tend(long askAfterNs) {
         if (trial != null && trial.triesLeft > 0) {
             trial.sendIfDue();
         }
@@ -98,6 +101,7 @@ public final class IceAgent {
             consent = consent == null ? new Probe(path) : consent;
             consent.sendIfDue();
         }
+        return Math.min(heardNs + askAfterNs, trial != null && trial.triesLeft > 0 ? trial.dueNs : Long.MAX_VALUE);
     }
 
     /** Notes bytes that came for this session, from whichever address. */

@@ -30,6 +30,8 @@ public record Stun(
     private static final int INTEGRITY_BYTES = 20;
     private static final int FINGERPRINT_MASK = 0x5354554e;
 
+    private static final ThreadLocal<Mac> HMAC = ThreadLocal.withInitial(Stun::newHmac);
+
     private static final int USERNAME = 0x0006;
     private static final int MESSAGE_INTEGRITY = 0x0008;
     private static final int XOR_MAPPED_ADDRESS = 0x0020;
@@ -141,10 +143,18 @@ public record Stun(
 
     private static byte[] hmac(String password, byte[] message, int length) {
         try {
-            Mac mac = Mac.getInstance("HmacSHA1");
+            Mac mac = HMAC.get();
             mac.init(new SecretKeySpec(password.getBytes(UTF_8), "HmacSHA1"));
             mac.update(message, 0, length);
             return mac.doFinal();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("HMAC takes any key", e);
+        }
+    }
+
+    private static Mac newHmac() {
+        try {
+            return Mac.getInstance("HmacSHA1");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has HMAC-SHA1", e);
         }

@@ -52,11 +52,12 @@ public final class Whip implements Connection.Events {
 
     /** A browser's encoder adds error correction by the loss that it is told of. */
     @Override
-    public void onTend() {
+    public long onTend() {
         if (reports != null && reports.isDue()) {
             int ssrc = (int) connection.ice().credentials().id();
             connection.send(reports.seal(reception.report(ssrc, source.nowNs()), false));
         }
+        return reports == null ? Long.MAX_VALUE : reports.dueNs();
     }
 
     @Override

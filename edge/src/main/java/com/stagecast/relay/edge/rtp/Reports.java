@@ -46,6 +46,10 @@ public final class Reports {
         return env.nowNs() >= dueNs;
     }
 
+    public long dueNs() {
+        return dueNs;
+    }
+
     public Writer seal(Rtcp report, boolean isLast) {
         env.counters().get("rtcp_reports_total:sent").increment();
         dueNs = env.nowNs() + intervalNs();

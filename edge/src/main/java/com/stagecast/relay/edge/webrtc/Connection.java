@@ -37,6 +37,9 @@ public final class Connection {
     private Patience patience = IN_USE;
     private boolean secured;
 
+    /** Most connections have nothing due, and looking into each would cost a cache miss for every object that it has. */
+    private long restUntilNs;
+
     public interface Events {
         /** The client has reached this server. */
         default void onCheck() {}
@@ -46,8 +49,10 @@ public final class Connection {
         /** Takes an SRTP or SRTCP packet that came from one of the client's addresses, and may be forged. */
         default void onPacket(Reader packet) {}
 
-        /** Comes a few times a second. */
-        default void onTend() {}
+        /** Sends a report if one is due, and returns when the next is. It is asked again after {@link #holdsKeys}. */
+        default long onTend() {
+            return Long.MAX_VALUE;
+        }
 
         /** The client said goodbye, fell silent or never finished connecting. */
         void onLost();
@@ -72,6 +77,7 @@ public final class Connection {
         secured = true;
         patience = inUse ? IN_USE : IN_RESERVE;
         ice.heard();
+        restUntilNs = 0;
     }
 
     /** The session's RTCP. Its name is the one in the answer, and new with each session (RFC 7022). */
@@ -107,6 +113,7 @@ public final class Connection {
     }
 
     void onCheck(Address from) {
+        restUntilNs = 0;
         events.onCheck();
         if (handshake != null && handshake.asClient) {
             handshake.startWith(from);
@@ -127,14 +134,17 @@ public final class Connection {
     }
 
     void tend(long nowNs) {
+        if (nowNs < restUntilNs) {
+            return;
+        }
         if (secured ? ice.silentNs() > patience.giveUpAfterNs() : nowNs - openedNs > SETUP_NS) {
             env.counters()
                     .get(secured ? "webrtc_lost_total:silent" : "webrtc_lost_total:never_connected")
                     .increment();
             events.onLost();
         } else {
-            ice.tend(patience.askAfterNs());
-            events.onTend();
+            long dueNs = Math.min(ice.tend(patience.askAfterNs()), events.onTend());
+            restUntilNs = secured ? dueNs : 0;
         }
     }
 

@@ -114,10 +114,8 @@ final class Player implements Session, Connection.Events {
     }
 
     @Override
-    public void onTend() {
-        if (keyed != null) {
-            keyed.track().reportIfDue();
-        }
+    public long onTend() {
+        return keyed == null ? Long.MAX_VALUE : keyed.track().reportIfDue();
     }
 
     @Override

@@ -82,10 +82,12 @@ final class Track {
         }
     }
 
-    void reportIfDue() {
+    /** Returns when the next is due. */
+    long reportIfDue() {
         if (reports.isDue()) {
             report(false);
         }
+        return reports.dueNs();
     }
 
     /** The stream's clock is tied to the time of capture, so a player can work out how far behind the speaker it is. */

@@ -45,10 +45,8 @@ final class Ward implements Connection.Events, LocalListeners.Events {
     }
 
     @Override
-    public void onTend() {
-        if (track != null && cohort.isSending()) {
-            track.reportIfDue();
-        }
+    public long onTend() {
+        return track != null && cohort.isSending() ? track.reportIfDue() : Long.MAX_VALUE;
     }
 
     /** Keys that were sent under an earlier claim are refused: indexes that were used under it are forgotten. */

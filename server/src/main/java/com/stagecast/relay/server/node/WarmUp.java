@@ -1,11 +1,10 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.edge.rtp.GcmCiphers;
-import org.conscrypt.Conscrypt;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.Tokens;
+import com.stagecast.relay.edge.rtp.GcmCiphers;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -30,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import org.conscrypt.Conscrypt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +76,9 @@ final class WarmUp implements Env {
             Curves.use(new NativeCurves());
             GcmCiphers.use(Conscrypt.newProvider());
         } catch (UnsatisfiedLinkError e) {
-            LOG.warn("joins and WebRTC will cost more CPU: BoringSSL needs glibc, and a java.io.tmpdir that is not noexec", e);
+            LOG.warn(
+                    "joins and WebRTC will cost more CPU: BoringSSL needs glibc, and a java.io.tmpdir that is not noexec",
+                    e);
         }
     }
 
