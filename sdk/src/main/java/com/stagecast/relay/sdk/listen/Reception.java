@@ -18,7 +18,7 @@ final class Reception {
     private static final long HICCUP_NS = 60 * Timing.MS;
 
     /** A new address may cost two round trips and 200 ms. */
-    private static final long KNOCK_NS = 170 * Timing.MS;
+    private static final long KNOCK_NS = 160 * Timing.MS;
 
     /** How long a lost datagram counts against a server, and how far behind the other it may be. */
     private static final long FLAW_NS = 100 * Timing.MS;
@@ -154,10 +154,10 @@ final class Reception {
         }
     }
 
-    /** When its silence is long enough to ask whether our address has changed: with the standby, or before it. */
+    /** When to ask whether our address has changed: once a standby would have started unasked, were the server dead. */
     long knockAtNs() {
-        long latestNs = audioNs + Math.max(KNOCK_NS, promiseNs + LEAST_SLACK_NS / 2);
-        return playing ? Math.min(promisedByNs, latestNs) : Long.MAX_VALUE;
+        long silentNs = Math.min(promisedByNs, audioNs + Math.max(KNOCK_NS, promiseNs));
+        return playing ? silentNs + LEAST_SLACK_NS / 2 : Long.MAX_VALUE;
     }
 
     /** Frames that it sent came, or never did. The second count is a difference of sequences, which may have jumped. */
