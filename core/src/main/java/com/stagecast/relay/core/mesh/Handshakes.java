@@ -80,6 +80,9 @@ final class Handshakes {
         Acceptor.Knock knock = acceptor.readHello(from, id, in);
         if (knock == null) {
             env.counters().dropped("bad_cookie").increment();
+            if (Acceptor.mayBeProbe(in) && guests != null && admits(from, id, Caller.TICKET, guests)) {
+                acceptor.offer(from, id);
+            }
         } else if (knock.isRepeat()) {
             if (guests != null && knock.caller() != Caller.NODE) {
                 guests.onHelloAgain(id);
@@ -127,6 +130,10 @@ final class Handshakes {
 
     private int tokensAtWorkers() {
         return opening[Caller.TOKEN.ordinal()] - waiting.size();
+    }
+
+    byte[] voucherKey() {
+        return acceptor.voucherKey();
     }
 
     void expire() {

@@ -218,6 +218,11 @@ public final class Mesh implements Machine {
         handler.onMessage(link, message);
     }
 
+    /** See {@link com.stagecast.relay.protocol.secure.Voucher}. */
+    public byte[] voucherKey() {
+        return handshakes.voucherKey();
+    }
+
     private void onArrival(Handshakes.Arrival arrival) {
         Certificate certificate = arrival.credential().certificate();
         Peer peer = new Peer(certificate.node(), arrival.role(), false);

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The voice servers of this cell, this one included: which are alive, how full, and where a room's listeners belong.
@@ -57,7 +59,7 @@ public final class Peers {
     private Placement forTickets = Placement.NONE;
 
     /** @param standingBy for how many of that server's listeners this one is the standby */
-    private record Report(Load load, int standingBy, long atNs) {}
+    private record Report(Load load, byte[] voucherKey, int standingBy, long atNs) {}
 
     Peers(NodeContext context, Mesh mesh) {
         this.env = context.env();
@@ -155,6 +157,17 @@ public final class Peers {
         return reports.keySet().stream().allMatch(name -> name.compareTo(self.name()) >= 0);
     }
 
+    /** Whether any server of the cell has a listener. */
+    public boolean anyListeners() {
+        return seatsTaken > 0
+                || reports.values().stream().anyMatch(report -> report.load().seatsTaken() > 0);
+    }
+
+    byte @Nullable [] voucherKey(String node) {
+        Report report = reports.get(node);
+        return report == null ? null : report.voucherKey();
+    }
+
     int seats() {
         return seats;
     }
@@ -183,7 +196,7 @@ public final class Peers {
     }
 
     void onReport(Link from, Reader in) {
-        note(from.node(), new Report(Load.read(in), in.count(), env.nowNs()));
+        note(from.node(), new Report(Load.read(in), in.raw(Keys.BYTES), in.count(), env.nowNs()));
     }
 
     long onTick(long now, boolean feedAlive, boolean committing, Standbys standbys) {
@@ -199,8 +212,8 @@ public final class Peers {
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
             Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, intake.nextShare(), crowds());
-            note(self.name(), new Report(load, 0, now));
-            int length = load.write(out).length();
+            note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
+            int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
                 if (peer.isDialed()) {
                     out.truncate(length);

@@ -11,6 +11,9 @@ public final class Reservation {
     int listeners;
     boolean lost;
 
+    /** Whether it is among the best that there are: on another machine, and reporting. */
+    boolean preferred;
+
     private final int session;
 
     Reservation(Link link, Node server) {

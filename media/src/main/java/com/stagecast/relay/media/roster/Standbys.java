@@ -3,7 +3,9 @@ package com.stagecast.relay.media.roster;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Voucher;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Standbys {
     /** Each standby that is named costs it a handshake, so a server that has just started is sent 2,000 a second. */
     private static final long EVEN_OUT_NS = Timing.SECOND / 2000;
+
+    /** Seats are looked at in batches, so that pace is kept over this long. */
+    private static final long ROUND_NS = 40 * EVEN_OUT_NS;
 
     /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
     private static final double UNEVEN = 1.125;
@@ -67,9 +72,41 @@ public final class Standbys {
         return name(claim, best(claim.seat().room(), avoid));
     }
 
-    /** For a listener who may have used its standby, or lost it. */
-    public @Nullable Node replace(Claim claim, String avoid) {
-        return (claim.standby != null && !claim.standby.lost) || peers.isBusy() ? null : assign(claim, avoid);
+    /** For a listener whose standby may have been lost, or was only the best that there was. */
+    public @Nullable Node replace(Claim claim, long nowNs) {
+        Reservation held = claim.standby;
+        if (held != null && !held.lost) {
+            return held.preferred ? null : evenOut(claim, held, "", nowNs);
+        }
+        return peers.isBusy() ? null : assign(claim, "");
+    }
+
+    /**
+     * The server that a listener is to dial once it has used its standby. Nothing is reserved there, so it is drawn by
+     * lot, in proportion to seats. Null if there is no third server.
+     */
+    public @Nullable Node spare(Claim claim, String avoid) {
+        Reservation standby = claim.standby;
+        if (standby == null) {
+            return null;
+        }
+        List<Reservation> wanted = new ArrayList<>(candidates);
+        wanted.remove(standby);
+        wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
+        wanted = prefer(wanted, each -> !each.server.machine().equals(standby.server.machine()));
+        Node drawn = null;
+        long seats = 0;
+        for (Reservation each : ofRoom(claim.seat().room(), wanted)) {
+            seats += each.server.seats();
+            drawn = env.random().nextDouble() * seats < each.server.seats() ? each.server : drawn;
+        }
+        return drawn;
+    }
+
+    /** Lets a listener at this address dial another server with no probe. */
+    public byte[] voucher(Node server, Address listener) {
+        byte[] key = peers.voucherKey(server.name());
+        return key == null ? Voucher.none() : Voucher.issue(key, listener);
     }
 
     /** For a listener who says which standby it has, and which server has failed it. Either name may be empty. */
@@ -121,6 +158,8 @@ public final class Standbys {
         // A server that has just started reaches its peers before they report to it, and may be about to crash again.
         candidates = prefer(candidates, each -> peers.isLive(each.server.name()));
         candidates = prefer(candidates, each -> !each.server.machine().equals(self.machine()));
+        byServer.values().forEach(each -> each.preferred = false);
+        candidates.forEach(each -> each.preferred = true);
         return anyLost;
     }
 
@@ -137,11 +176,11 @@ public final class Standbys {
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
         Reservation best =
                 nowNs < evenOutAtNs || peers.isBusy() ? null : best(claim.seat().room(), avoid);
-        if (best == null || (candidates.contains(held) && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
+        if (best == null || (held.preferred && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
             return null;
         }
         // All servers turn to a new one at the same moment, so they share one server's pace.
-        evenOutAtNs = nowNs + EVEN_OUT_NS * candidates.size();
+        evenOutAtNs = Math.max(evenOutAtNs, nowNs - ROUND_NS) + EVEN_OUT_NS * candidates.size();
         return name(claim, best);
     }
 
@@ -158,11 +197,14 @@ public final class Standbys {
         List<Reservation> wanted =
                 prefer(candidates, each -> !each.server.name().equals(avoid));
         wanted = prefer(wanted, each -> each.shareWith(0) < fullShare);
+        return Collections.min(ofRoom(room, wanted), Comparator.comparingDouble(each -> each.shareWith(1)));
+    }
+
+    private List<Reservation> ofRoom(long room, List<Reservation> all) {
         int width = Placement.width(peers.listeners(room));
-        if (width < wanted.size()) {
-            wanted = Placement.ranked(room, wanted, Reservation::server).subList(0, width);
-        }
-        return Collections.min(wanted, Comparator.comparingDouble(each -> each.shareWith(1)));
+        return width < all.size()
+                ? Placement.ranked(room, all, Reservation::server).subList(0, width)
+                : all;
     }
 
     /** A lost standby stays on record until there is another, so that its listener's word for it is not believed. */

@@ -150,6 +150,9 @@ final class Audiences implements FrameSink {
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
         audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
+        if (!alive) {
+            audience.merge.onOutage();
+        }
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }

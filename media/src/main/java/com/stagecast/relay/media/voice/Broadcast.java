@@ -164,7 +164,7 @@ final class Broadcast {
         if (next > from) {
             advance(wave, next, from - owed, next - from);
         }
-        if (wave.next < end) {
+        if (wave.next < end && from < end) { // what has expired is not owed
             fanOut.enqueue(wave, Math.max(wave.queuedNs, backlog.addedNs(wave.next)));
         }
     }
@@ -190,12 +190,12 @@ final class Broadcast {
         return sendTo(seat, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, true, nowNs);
     }
 
-    /** The same for a listener who asks for cover. If its mark is no longer kept, most that is would come too late. */
+    /** The same for a listener who asks for cover. If it has no mark, or that is no longer kept, most that is would come too late. */
     int cover(RemoteSeat seat, Mark after, long nowNs) {
         backlog.expire(nowNs);
         boolean isKept = backlog.after(after) > backlog.start()
                 || !backlog.before(backlog.start()).equals(Mark.NONE);
-        return isKept
+        return isKept && !after.equals(Mark.NONE)
                 ? catchUp(seat, after, Mark.LAST, nowNs)
                 : sendTo(seat, Math.max(backlog.start(), backlog.end() - 1), backlog.end(), false, nowNs);
     }

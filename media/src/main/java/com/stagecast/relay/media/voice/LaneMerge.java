@@ -24,6 +24,7 @@ final class LaneMerge {
     private final Counter copies;
     private final Counter fenced;
     private final Counter holes;
+    private boolean afterOutage;
 
     LaneMerge(Counters counters) {
         firstOnA = counters.get("lane_first_total:a");
@@ -33,10 +34,15 @@ final class LaneMerge {
         holes = counters.get("holes_in_both_lanes_total");
     }
 
+    /** Both lanes are out, so what is missing before the next frame will come by neither. */
+    void onOutage() {
+        afterOutage = true;
+    }
+
     /** Says whether the frame's turn has come. If it has to wait, a copy is kept for {@link #poll}. */
     boolean offer(FrameBuffer frame, long nowNs) {
         Sequencer.Verdict passed = sequencer.pass(frame);
-        long untilNs = Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
+        long untilNs = afterOutage ? nowNs : Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
         Counter outcome =
                 switch (passed != null ? passed : sequencer.offer(frame.toFrame(), Mark.before(frame), untilNs)) {
                     case TAKEN -> frame.lane() == Lane.A ? firstOnA : firstOnB;
@@ -44,6 +50,7 @@ final class LaneMerge {
                     case FENCED -> fenced;
                 };
         outcome.increment();
+        afterOutage &= outcome == copies || outcome == fenced;
         return passed == Sequencer.Verdict.TAKEN;
     }
 

@@ -51,9 +51,9 @@ final class RemoteSeat extends Seat {
     private long spentUntilNs;
     private long leaseEndNs;
     private long coverEndNs;
-    private long pingOffsetNs; // from the listener's clock to the arrival of its last ping
+    private long staleUntilNs;
     private String behind = NOBODY;
-    private Reply.@Nullable Standby toRepeat;
+    private Reply.@Nullable Advice toRepeat;
     private boolean drawnForPanel;
     private byte repeats;
     private byte reportSerial;
@@ -78,7 +78,7 @@ final class RemoteSeat extends Seat {
     @Override
     void onJoined(Receipt receipt) {
         long nowNs = server.env.nowNs();
-        welcome(seats().renewals.acknowledge(pass(), receipt), advice(server.standbys.assign(claim(), "")), nowNs);
+        welcome(seats().renewals.acknowledge(pass(), receipt), advice(server.standbys.assign(claim(), ""), ""), nowNs);
         catchUp(Mark.NONE, Mark.LAST, nowNs);
     }
 
@@ -87,7 +87,7 @@ final class RemoteSeat extends Seat {
         long nowNs = server.env.nowNs();
         behind = server.nameOf(itsServer, NOBODY);
         coverEndNs = itsServer.isEmpty() ? nowNs + COVER_NS : 0;
-        welcome(null, null, nowNs);
+        welcome(null, Reply.Advice.NONE, nowNs);
         if (plays()) {
             catchUp(Mark.FIRST, Mark.LAST, nowNs);
         }
@@ -164,9 +164,10 @@ final class RemoteSeat extends Seat {
             place(nowNs);
         } else {
             drawnForPanel |= server.panel.draws(seats().count(State.SEATED));
-            Reply.Standby advice = advice(server.standbys.replace(claim(), ""));
+            Node standby = server.standbys.replace(claim(), nowNs);
+            Reply.Advice advice = standby == null ? null : advice(standby, "");
             // A listener cannot tell that its standby has restarted, so nothing else would make up for a lost word.
-            Reply.Standby word = advice != null ? advice : toRepeat;
+            Reply.Advice word = advice != null ? advice : toRepeat;
             toRepeat = advice;
             if (word != null) {
                 server.send(session, word);
@@ -174,7 +175,7 @@ final class RemoteSeat extends Seat {
         }
     }
 
-    private void welcome(Reply.@Nullable Joined joined, Reply.@Nullable Standby advice, long nowNs) {
+    private void welcome(Reply.@Nullable Joined joined, Reply.Advice advice, long nowNs) {
         leaseEndNs = nowNs + FIRST_LEASE_NS;
         AudioKeys keys = new AudioKeys(audience.broadcast.roomKey, tagHigh, tagLow);
         long helloNs = Objects.requireNonNull(greeting).helloNs();
@@ -185,7 +186,6 @@ final class RemoteSeat extends Seat {
 
     private void onPing(Request.Ping ping, long nowNs) {
         greeting = null;
-        pingOffsetNs = nowNs - ping.askedNs();
         leaseEndNs = nowNs + LEASE_NS;
         repeats = (byte) ping.repeats();
         Experience report = ping.experience();
@@ -194,17 +194,14 @@ final class RemoteSeat extends Seat {
             server.experiences.add(report);
         }
         behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
-        boolean takesOver = ping.wantsSeat() && state() == State.STANDING_BY;
-        if (takesOver) {
+        if (ping.wantsSeat() && state() == State.STANDING_BY) {
             seats().takeOver(this);
         }
         place(nowNs);
-        Reply.Standby advice = null;
-        if (takesOver) {
-            advice = advice(server.standbys.replace(claim(), ping.avoid()));
-        } else if (state() == State.SEATED) {
-            advice = advice(server.standbys.onPing(claim(), ping.other(), ping.avoid(), nowNs));
-            if (advice == null && server.standbys.shouldMove(claim())) {
+        Reply.Advice advice = Reply.Advice.NONE;
+        if (state() == State.SEATED) {
+            advice = advice(server.standbys.onPing(claim(), ping.other(), ping.avoid(), nowNs), ping.avoid());
+            if (advice.standby() == null && server.standbys.shouldMove(claim())) {
                 askToMove(false);
             }
         }
@@ -213,9 +210,12 @@ final class RemoteSeat extends Seat {
         server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
     }
 
-    /** A request that a stalled link has held back is followed by its server's audio, which was held back too. */
+    /** A request that a stalled link has held back is followed by its server's audio, which was held back too. So are those behind it. */
     private void onCover(Request.Cover cover, long nowNs) {
-        if (pingOffsetNs != 0 && cover.askedNs() != 0 && nowNs - cover.askedNs() - pingOffsetNs > STALE_COVER_NS) {
+        if (cover.arrivesUs() != 0 && cover.arrivesUs() < (nowNs - STALE_COVER_NS) / 1000) {
+            staleUntilNs = nowNs + STALE_COVER_NS / 2;
+        }
+        if (nowNs < staleUntilNs) {
             server.env.counters().dropped("stale_cover").increment();
         } else {
             cover(cover.after(), nowNs);
@@ -296,7 +296,14 @@ final class RemoteSeat extends Seat {
         return Objects.requireNonNull(claim);
     }
 
-    private static Reply.@Nullable Standby advice(@Nullable Node standby) {
-        return standby == null ? null : new Reply.Standby(standby.name(), standby.addressOf(Role.VOICE));
+    private Reply.Advice advice(@Nullable Node newStandby, String avoid) {
+        return new Reply.Advice(introduce(newStandby), introduce(server.standbys.spare(claim(), avoid)));
+    }
+
+    private Reply.@Nullable Neighbour introduce(@Nullable Node other) {
+        return other == null
+                ? null
+                : new Reply.Neighbour(
+                        other.name(), other.addressOf(Role.VOICE), server.standbys.voucher(other, session.peer()));
     }
 }

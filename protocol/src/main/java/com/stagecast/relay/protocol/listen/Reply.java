@@ -16,11 +16,7 @@ public sealed interface Reply {
      * @param helloUs the server's clock just after the hello arrived
      * @param joined null if the hello showed a ticket
      */
-    record Welcome(
-            long helloUs,
-            AudioKeys keys,
-            @Nullable Joined joined,
-            @Nullable Standby standby) implements Reply {
+    record Welcome(long helloUs, AudioKeys keys, @Nullable Joined joined, Advice advice) implements Reply {
         @Override
         public Writer write(Writer out) {
             keys.write(out.u8(1).varint(helloUs));
@@ -28,7 +24,7 @@ public sealed interface Reply {
             if (joined != null) {
                 joined.ticket.write(out.varint(joined.generation).bytes(joined.receipt));
             }
-            return writeOptional(out, standby);
+            return advice.write(out);
         }
     }
 
@@ -39,24 +35,47 @@ public sealed interface Reply {
      * Answers a ping.
      *
      * @param onPanel whether the listener is to report each change of its strain at once
-     * @param standby null unless the listener needs another
      */
-    record Pong(
-            long askedNs,
-            long serverUs,
-            boolean onPanel,
-            @Nullable Standby standby) implements Reply {
+    record Pong(long askedNs, long serverUs, boolean onPanel, Advice advice) implements Reply {
         @Override
         public Writer write(Writer out) {
-            return writeOptional(out.u8(2).varint(askedNs).varint(serverUs).bool(onPanel), standby);
+            return advice.write(out.u8(2).varint(askedNs).varint(serverUs).bool(onPanel));
         }
     }
 
-    /** Names the server to keep a warm session with from now on. */
-    record Standby(String name, Address address) implements Reply {
+    /**
+     * Names other servers of the cell. It ends a welcome and a pong, and is a message by itself if it names a standby.
+     *
+     * @param standby the one to keep a warm session with from now on, or null if the listener has the right one
+     * @param spare the one to dial once the standby is used or fails, on a third machine if there is one
+     */
+    record Advice(@Nullable Neighbour standby, @Nullable Neighbour spare) implements Reply {
+        public static final Advice NONE = new Advice(null, null);
+
         @Override
         public Writer write(Writer out) {
-            return out.u8(3).text(name).address(address);
+            return Neighbour.write(Neighbour.write(out, standby), spare);
+        }
+
+        private static Advice read(Reader in) {
+            return new Advice(Neighbour.readOptional(in), Neighbour.readOptional(in));
+        }
+    }
+
+    /** Another server, with a {@link com.stagecast.relay.protocol.secure.Voucher} for the listener's address, or an empty one. */
+    record Neighbour(String name, Address address, byte[] voucher) {
+        private static Writer write(Writer out, @Nullable Neighbour it) {
+            return it == null
+                    ? out.u8(0)
+                    : out.u8(3).text(it.name).address(it.address).bytes(it.voucher);
+        }
+
+        private static @Nullable Neighbour readOptional(Reader in) {
+            return in.bool() ? read(in) : null;
+        }
+
+        private static Neighbour read(Reader in) {
+            return new Neighbour(in.text(), in.address(), in.bytes());
         }
     }
 
@@ -113,9 +132,9 @@ public sealed interface Reply {
                         in.varint(),
                         AudioKeys.read(in),
                         in.bool() ? new Joined(in.varint(), in.bytes(), Ticket.read(in)) : null,
-                        readOptional(in));
-            case 2 -> new Pong(in.varint(), in.varint(), in.bool(), readOptional(in));
-            case 3 -> new Standby(in.text(), in.address());
+                        Advice.read(in));
+            case 2 -> new Pong(in.varint(), in.varint(), in.bool(), Advice.read(in));
+            case 3 -> new Advice(Neighbour.read(in), Neighbour.readOptional(in));
             case 4 -> new Move(in.bool());
             case 5 -> new Challenge(in.u64());
             case 6 -> new End(in.choice(Reason.values()), in.u16());
@@ -123,13 +142,5 @@ public sealed interface Reply {
             case 8 -> new Renewed(in.bytes(), Ticket.read(in));
             default -> throw new MalformedException("unknown reply of a voice server");
         };
-    }
-
-    private static Writer writeOptional(Writer out, @Nullable Standby standby) {
-        return standby == null ? out.u8(0) : standby.write(out);
-    }
-
-    private static @Nullable Standby readOptional(Reader in) {
-        return in.bool() ? new Standby(in.text(), in.address()) : null;
     }
 }

@@ -68,12 +68,12 @@ public sealed interface Request {
     /**
      * Asks a standby for the frames after a mark, and to play on for {@link #COVER_MS}. No seat moves.
      *
-     * @param askedNs the same clock as in a {@link Ping}, or 0 if the request is never to be taken for stale
+     * @param arrivesUs the standby's clock when this should arrive, or 0 if the request is never to be taken for stale
      */
-    record Cover(Mark after, long askedNs) implements Request {
+    record Cover(Mark after, long arrivesUs) implements Request {
         @Override
         public Writer write(Writer out) {
-            return after.write(out.u8(3)).u64(askedNs);
+            return after.write(out.u8(3)).u64(arrivesUs);
         }
     }
 

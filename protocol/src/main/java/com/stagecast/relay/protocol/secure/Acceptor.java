@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * BUSY  | session (8) | milliseconds to stay away (2)
  * </pre>
  *
- * The exchange key and the cookie key last as long as the process, so no hello is good after a restart.
+ * A ticket's hello can make its cookie from a {@link Voucher}, and needs no probe. It is then as long as one, and is
+ * taken for one if the cookie is no good.
+ *
+ * <p>The exchange key and the cookie key last as long as the process, so no hello is good after a restart.
  */
 public final class Acceptor {
     /** A cookie is good for at least one period and at most two. */
@@ -46,6 +49,8 @@ public final class Acceptor {
     private Showcase showcase;
     private volatile List<byte[]> cellKeys;
     private long period;
+    private byte[] voucherKey;
+    private byte[] voucherKeyBefore;
     private Set<Long> claimed = new HashSet<>();
     private Set<Long> claimedBefore = new HashSet<>();
 
@@ -60,6 +65,8 @@ public final class Acceptor {
         this.env = env;
         cellKeys = List.of(cellKey);
         cookieKey = Keys.random(env.random(), Keys.BYTES);
+        voucherKey = voucherKeyOf(period);
+        voucherKeyBefore = voucherKey;
         exchange = new Exchange(env.random());
         showcase = new Showcase(List.of(identity), exchange.publicKey());
     }
@@ -95,15 +102,27 @@ public final class Acceptor {
         byte[] cookie = in.raw(COOKIE_BYTES);
         long nowMs = Math.floorDiv(env.nowNs(), Timing.MS);
         long offeredMs = nowMs - ((nowMs - new Reader(cookie).u16()) & 0xffff);
-        if (offeredMs * Timing.MS / COOKIE_PERIOD_NS < currentPeriod() - 1
-                || !MessageDigest.isEqual(cookie, cookie(from, id, offeredMs))) {
+        Caller caller = in.choice(Caller.values());
+        boolean offered = offeredMs * Timing.MS / COOKIE_PERIOD_NS >= currentPeriod() - 1
+                && MessageDigest.isEqual(cookie, cookie(from, id, offeredMs));
+        if (!offered && !(caller == Caller.TICKET && isVouched(from, id, cookie))) {
             return null;
         }
-        Caller caller = in.choice(Caller.values());
         byte[] share = in.bytes();
         Reader copy = new Reader(Arrays.copyOf(in.array(), in.limit()));
         copy.skip(in.position());
-        return new Knock(from, id, cookie, offeredMs * Timing.MS, caller, share, copy);
+        return new Knock(from, id, cookie, (offered ? offeredMs : nowMs) * Timing.MS, caller, share, copy);
+    }
+
+    /** Whether a hello that was turned down is long enough to be answered as a probe. */
+    public static boolean mayBeProbe(Reader hello) {
+        return hello.limit() >= PROBE_BYTES;
+    }
+
+    /** What the cell's other servers make vouchers with. It changes in each period, and is good for one more. */
+    public byte[] voucherKey() {
+        currentPeriod();
+        return voucherKey;
     }
 
     /** Forgets claims whose cookies have expired, and returns the current period. */
@@ -113,8 +132,19 @@ public final class Acceptor {
             claimedBefore = now == period + 1 ? claimed : new HashSet<>();
             claimed = new HashSet<>();
             period = now;
+            voucherKey = voucherKeyOf(now);
+            voucherKeyBefore = voucherKeyOf(now - 1);
         }
         return now;
+    }
+
+    private byte[] voucherKeyOf(long itsPeriod) {
+        return Keys.derive(cookieKey, "voucher key", new Writer().u64(itsPeriod).toBytes());
+    }
+
+    private boolean isVouched(Address from, long id, byte[] cookie) {
+        return MessageDigest.isEqual(cookie, Voucher.cookie(Voucher.issue(voucherKey, from), id))
+                || MessageDigest.isEqual(cookie, Voucher.cookie(Voucher.issue(voucherKeyBefore, from), id));
     }
 
     /** The low 16 bits of its time, which span more than its life, and then a tag over all of that time. */

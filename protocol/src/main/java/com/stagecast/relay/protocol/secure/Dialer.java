@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,15 @@ public final class Dialer {
         retryNs = firstRetryNs;
     }
 
+    /**
+     * Begins with the hello, for a greeting that has a ticket. Only a server of the ticket's cell can answer that, so no
+     * certificate is seen. If the voucher is no good, the server makes an offer, and the handshake goes on from there.
+     */
+    public void skipProbe(byte[] voucher) {
+        Ticket ticket = Objects.requireNonNull(greeting.ticket());
+        sayHello(new Exchange.Agreement(ticket.sealed(), ticket.secret()), Voucher.cookie(voucher, id), true);
+    }
+
     /** The session number, which follows the type in every datagram of this handshake and of its session. */
     public long id() {
         return id;
@@ -80,7 +90,7 @@ public final class Dialer {
         return startedNs;
     }
 
-    /** Null until an offer has been answered. */
+    /** Null until there is a hello. */
     public @Nullable Session session() {
         return session;
     }
@@ -110,9 +120,14 @@ public final class Dialer {
             int forMs = in.u16();
             sentAway = forMs == 0;
             busyForNs = Math.max(1, forMs) * Timing.MS;
-        } else if (type == Datagram.OFFER && session == null) {
+        } else if (type == Datagram.OFFER && peer == null) {
             onOffer(in);
         }
+    }
+
+    /** Has the next tick repeat the last message. */
+    public void hurry() {
+        sendAtNs = 0;
     }
 
     /** Sends what is due, and returns when to call again. */
@@ -143,15 +158,20 @@ public final class Dialer {
             env.counters().dropped("untrusted_node").increment();
             return;
         }
+        peer = certificate;
+        sayHello(agreement, cookie, false);
+    }
+
+    private void sayHello(Exchange.Agreement agreement, byte[] cookie, boolean asProbe) {
         SessionKeys keys = SessionKeys.derive(agreement.secret(), id, cookie);
         Writer hello = new Writer().u8(Datagram.HELLO).u64(id).raw(cookie);
         hello.choice(greeting.caller()).bytes(agreement.share());
         binding = keys.binding();
-        byte[] body = greeting.body().apply(binding);
-        Aead.seal(keys.dialerKey(), 0, hello, body, body.length);
+        Writer body = new Writer().raw(greeting.body().apply(binding));
+        body.padTo(asProbe ? Acceptor.PROBE_BYTES - hello.length() - Aead.TAG_BYTES : 0);
+        Aead.seal(keys.dialerKey(), 0, hello, body.array(), body.length());
         message = hello.toBytes();
         session = keys.atDialer(to);
-        peer = certificate;
         retryNs = firstRetryNs;
         sendAtNs = 0;
     }

@@ -25,11 +25,12 @@ class ListenWireTest {
 
     @Test
     void messagesReadBackAndDamagedOnesAreOnlyMalformed() {
-        Reply.Standby standby = new Reply.Standby("voice-2", Address.ipv4(1, 7000));
+        Reply.Neighbour standby = new Reply.Neighbour("voice-2", Address.ipv4(1, 7000), new byte[16]);
         Reply.Joined joined = new Reply.Joined(3, new byte[9], new Ticket(new byte[5], new byte[32]));
         List.of(
-                        new Reply.Welcome(1, KEYS, joined, standby),
-                        new Reply.Pong(1, 2, true, null),
+                        new Reply.Welcome(1, KEYS, joined, new Reply.Advice(standby, null)),
+                        new Reply.Advice(standby, standby),
+                        new Reply.Pong(1, 2, true, Reply.Advice.NONE),
                         new Reply.Move(true),
                         new Reply.Challenge(-1),
                         new Reply.End(Reason.DRAINING, 50),

@@ -3,6 +3,7 @@ package com.stagecast.relay.sdk.listen;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses between a listener's server and its standby. The cell starts the standby by itself when the server dies, so the
@@ -25,22 +26,27 @@ final class Failover {
     /** A trial is this much slower while the server still plays now and then, or while the standby is poor. */
     private static final int DOUBTFUL = 3;
 
+    /** How often a request is repeated through a burst of loss. */
+    static final long STEADILY_NS = 40 * Timing.MS;
+
     private static final long COVER_NS = Request.COVER_MS * Timing.MS;
 
     /** Leaves time to repeat a renewal that is lost. */
     private static final long RENEW_NS = COVER_NS / 3;
 
     private final Backoff backoff;
+    private @Nullable Standby standby;
     private State state = State.TRUSTING;
     private long lookedNs;
     private long enteredNs;
     private long askAtNs;
     private long mayAskNs;
     private long answerNs;
+    private boolean unsteady;
     private long askedUntilNs;
     private long leadNs;
     private int verdict;
-    private boolean limps;
+    private long limpsUntilNs;
 
     enum State {
         TRUSTING,
@@ -61,7 +67,12 @@ final class Failover {
 
     /** The standby, as far as this class needs it. */
     interface Standby {
-        void send(Request request);
+        void cover(Mark after);
+
+        void rest();
+
+        /** Whether it has played for longer than a request to rest takes, so that the request was lost. */
+        boolean playsOn();
 
         /** For how long it must be the better. It differs between listeners, so that a crowd does not claim at once. */
         long trialNs();
@@ -81,14 +92,18 @@ final class Failover {
         return state;
     }
 
-    /** How long an answer is waited for at least. On a link that loses little, a late one means a busy standby. */
-    void expectAnswersWithin(long timeNs) {
-        answerNs = timeNs;
+    /**
+     * On a steady link a late answer means a busy standby, which is not asked again soon. On an unsteady one the silence is
+     * more often the link's, and has lasted so long that its frames are not worth sending.
+     */
+    void describeLink(boolean isUnsteady, boolean serverIsBusy) {
+        unsteady = isUnsteady;
+        answerNs = serverIsBusy ? Backoff.LONGEST_NS : isUnsteady ? 0 : TRIAL_NS / 4;
     }
 
     /** The server was losing datagrams when it was last heard, so its silence may be more of the same. */
     void onServerLosing() {
-        limps = true;
+        limpsUntilNs = lookedNs + TRIAL_NS;
     }
 
     /** Starts again, with a new server or a new standby. */
@@ -106,11 +121,20 @@ final class Failover {
      * @return when to call again at the latest
      */
     long step(Grade server, Grade cover, boolean leaving, Standby standby, Mark played, long nowNs) {
+        if (!standby.equals(this.standby)) {
+            this.standby = standby;
+            reset();
+        }
         boolean poor = standby.isPoor() && !standby.isUnasked();
         // Where both servers lose datagrams, a run of them says nothing about which is the better.
-        leadNs = poor && limps ? 0 : Math.max(0, leadNs + verdict * (nowNs - lookedNs) / (poor ? DOUBTFUL : 1));
+        leadNs = poor && nowNs < limpsUntilNs
+                ? 0
+                : Math.max(0, leadNs + verdict * (nowNs - lookedNs) / (poor ? DOUBTFUL : 1));
         lookedNs = nowNs;
-        limps |= state == State.COMPARING && server != Grade.FAILING && (verdict > 0 || server == Grade.FLAWED);
+        if (state == State.COMPARING && server != Grade.FAILING && (verdict > 0 || server == Grade.FLAWED)) {
+            onServerLosing();
+        }
+        boolean limps = nowNs < limpsUntilNs;
         long trialNs = leaving ? 0 : standby.trialNs() * (limps && !standby.isUnasked() ? DOUBTFUL : 1);
         enter(next(server, cover, leaving, trialNs));
         verdict = state == State.COMPARING ? Integer.signum(cover.compareTo(server)) : 0;
@@ -119,9 +143,9 @@ final class Failover {
         } else if (state == State.ASKING || verdict > 0) {
             ask(standby, played, nowNs);
             return askAtNs;
-        } else if (state != State.MOVING && nowNs < askedUntilNs) {
-            askedUntilNs = 0; // if this is lost, the cover runs out by itself
-            standby.send(new Request.Rest());
+        } else if (state != State.MOVING && (nowNs < askedUntilNs || standby.playsOn())) {
+            askedUntilNs = 0;
+            standby.rest();
         }
         return Long.MAX_VALUE;
     }
@@ -140,19 +164,19 @@ final class Failover {
             enteredNs = lookedNs;
             askAtNs = next == State.COMPARING ? askedUntilNs - COVER_NS + RENEW_NS : mayAskNs;
             leadNs = next == State.TRUSTING ? 0 : leadNs;
-            limps &= next != State.TRUSTING;
+            limpsUntilNs = next == State.TRUSTING ? 0 : limpsUntilNs;
             verdict = 0;
         }
     }
 
     /** On a lossy link the request has to go just after a burst ends, or the wait adds to the gap. */
     private long longestWaitNs(long nowNs) {
-        return answerNs == 0 && nowNs - enteredNs < COVER_NS ? TRIAL_NS / 6 : Backoff.LONGEST_NS;
+        return answerNs == 0 && nowNs - enteredNs < COVER_NS ? STEADILY_NS : Backoff.LONGEST_NS;
     }
 
     private void ask(Standby standby, Mark played, long nowNs) {
         if (nowNs >= askAtNs) {
-            standby.send(new Request.Cover(played, nowNs));
+            standby.cover(unsteady ? Mark.NONE : played);
             askedUntilNs = nowNs + COVER_NS;
             mayAskNs = state == State.ASKING ? backoff.nextNs(answerNs, longestWaitNs(nowNs), nowNs) : mayAskNs;
             askAtNs = state == State.ASKING ? mayAskNs : nowNs + RENEW_NS;

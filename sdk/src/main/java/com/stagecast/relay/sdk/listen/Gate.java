@@ -239,11 +239,11 @@ final class Gate {
                 (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !head.busy() && !mark().equals(Mark.NONE);
         long waitNs = canBeFilled ? itsLeftNs : Math.min(itsLeftNs, REORDER_NS);
         Mark awaited = previous;
-        if (previous.equals(Mark.NONE)
-                && otherByNs > nowNs
+        if (otherByNs > nowNs
+                && Mark.before(frame).isAfter(previous)
                 && Mark.before(frame).isAfter(tooOld)) {
             awaited = Mark.before(frame); // what this server has skipped, the other is about to send
-            waitNs = 0;
+            waitNs = previous.isAfter(mark()) ? waitNs : 0;
         }
         waitNs = Math.max(waitNs, Math.min(itsLeftNs, otherByNs - nowNs));
         Sequencer.Verdict verdict = sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame)));

@@ -43,6 +43,8 @@ final class Line implements Failover.Standby {
     private @Nullable AudioKeys keys;
     private long helloNs;
     private long repeatAtNs;
+    private long hurriedNs;
+    private long restedNs;
     private long heardNs;
     private long renewedNs;
     private long busyUntilNs;
@@ -83,6 +85,15 @@ final class Line implements Failover.Standby {
 
     boolean isSentAway() {
         return dialer != null && dialer.isSentAway();
+    }
+
+    /** Says hello at once, to a server of this cell that is about as far away as the last. */
+    void skipProbe(byte[] voucher, String itsCell, long likelyRttNs) {
+        if (dialer != null) {
+            dialer.skipProbe(voucher);
+            cell = itsCell;
+            onHello(dialer.session(), likelyRttNs);
+        }
     }
 
     String server() {
@@ -177,16 +188,29 @@ final class Line implements Failover.Standby {
                 busyAnswers++;
             }
             Certificate peer = dialer.peer();
-            if (session == null && peer != null) {
-                session = dialer.session();
+            if (peer != null && session != dialer.session()) {
                 server = peer.node();
                 cell = peer.cell();
-                helloNs = env.nowNs();
-                heardNs = helloNs;
-                rttNs = Math.max(0, helloNs - Math.max(dialedNs, busyUntilNs));
-                lastRttNs = rttNs;
-                repeatAtNs = 0;
+                onHello(dialer.session(), Math.max(0, env.nowNs() - Math.max(dialedNs, busyUntilNs)));
             }
+        }
+    }
+
+    private void onHello(@Nullable Session opened, long firstRttNs) {
+        session = opened;
+        helloNs = env.nowNs();
+        heardNs = helloNs;
+        rttNs = firstRttNs;
+        lastRttNs = rttNs;
+        repeatAtNs = 0;
+    }
+
+    /** Repeats a young handshake as often as a request for cover, to get through just after a burst of loss. */
+    void hurry(long nowNs) {
+        if (dialer != null && nowNs - dialedNs < Timing.MAX_AGE_NS && nowNs - hurriedNs >= Failover.STEADILY_NS) {
+            hurriedNs = nowNs;
+            repeatAtNs = 0;
+            dialer.hurry();
         }
     }
 
@@ -243,7 +267,9 @@ final class Line implements Failover.Standby {
     void onSilence(long waitNs) {
         long firstNs = heard.promisedByNs() + waitNs + Math.floorMod(id, waitNs);
         long laterNs = Math.max(heardNs, pingedNs) + Math.max(Backoff.LONGEST_NS - rttNs, jam.waitNs(env.nowNs()));
-        pingAtNs = Math.min(pingAtNs, pingedNs < firstNs ? firstNs : unansweredSinceNs == 0 ? laterNs : pingAtNs);
+        if (unansweredSinceNs == 0) {
+            pingAtNs = Math.min(pingAtNs, pingedNs < firstNs ? firstNs : laterNs);
+        }
     }
 
     /**
@@ -312,9 +338,24 @@ final class Line implements Failover.Standby {
         return Math.max(busyUntilNs, repeatAtNs);
     }
 
-    /** Before the hello there is no session, and nothing goes. */
     @Override
-    public void send(Request request) {
+    public void cover(Mark after) {
+        send(new Request.Cover(after, clock.isKnown() ? Math.max(0, clock.latestPeerUs(env.nowNs())) : 0));
+    }
+
+    @Override
+    public boolean playsOn() {
+        return heard.isPlaying(env.nowNs()) && !heard.isUnasked() && heard.audioNs() > restedNs + rttNs;
+    }
+
+    @Override
+    public void rest() {
+        restedNs = env.nowNs();
+        send(new Request.Rest());
+    }
+
+    /** Before the hello there is no session, and nothing goes. */
+    void send(Request request) {
         if (session != null) {
             session.send(env, request.write(new Writer()));
         }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -29,6 +30,10 @@ final class Lines {
     private @Nullable Line server;
     private @Nullable Line standby;
     private @Nullable Line nextStandby;
+    private Reply.@Nullable Neighbour spare;
+    private boolean nextIsSpare;
+    private long nextReadyNs;
+    private long spareTriedNs;
     private @Nullable Line former;
     private @Nullable Line lapsed;
     private @Nullable Address left;
@@ -56,7 +61,12 @@ final class Lines {
     /** The standby that is being dialled, or else the one that there is. */
     @Nullable
     Line newestStandby() {
-        return nextStandby != null ? nextStandby : standby;
+        return nextStandby != null && !nextIsSpare ? nextStandby : standby;
+    }
+
+    @Nullable
+    Line nextStandby() {
+        return nextStandby;
     }
 
     @Nullable
@@ -90,7 +100,7 @@ final class Lines {
                 : 0;
     }
 
-    /** Makes a line the server. The listener has no standby until that names one. */
+    /** Makes a line the server. If it was the standby, the next takes its place. */
     void sit(Line line, long nowNs) {
         if (server != null) {
             hangUp(former);
@@ -99,33 +109,105 @@ final class Lines {
             failed = server.server();
             left = server.address;
         }
-        hangUp(standby == line ? null : standby);
-        hangUp(nextStandby);
-        standby = null;
+        if (standby != line) {
+            hangUp(standby);
+            hangUp(nextStandby);
+            nextStandby = null;
+            spare = null;
+        }
+        standby = nextStandby;
         nextStandby = null;
+        if (standby != null) {
+            spare = nextIsSpare ? null : spare;
+            standby.pingAfresh(); // it stands by for another server now
+        }
         server = line;
         lapsed = null;
         onPanel = false;
         line.pingAfresh();
     }
 
-    /** Keeps the standby that there is until this one has answered, unless it is the same server, which keeps one session. */
-    void standBy(Line line) {
+    /** Takes a line that has been dialled, or has answered. The standby that there is stays until {@link #settle} says. */
+    void standBy(Line line, boolean isSpare, long nowNs) {
+        failed = line.keys() != null ? "" : failed;
         if (line == standby) {
-            failed = "";
             return;
+        } else if (line != nextStandby) {
+            hangUp(nextStandby);
+            nextStandby = line;
+            nextIsSpare = isSpare;
         }
-        hangUp(nextStandby == line ? null : nextStandby);
-        nextStandby = line;
-        if (line.keys() != null
-                || standby == null
-                || standby.keys() == null
-                || standby.server().equals(line.server())) {
-            hangUp(standby);
-            standby = line;
+        nextReadyNs = line.keys() != null ? nowNs : Long.MAX_VALUE;
+        // One server keeps only one session.
+        if (standby == null
+                || (!nextIsSpare && (standby.keys() == null || standby.server().equals(line.server())))) {
+            promote();
+        }
+    }
+
+    /**
+     * Lets the next standby replace one that is not playing. A spare does so only if it plays
+     * itself, or the listener still hears nothing a while after the spare has shown that the link works.
+     */
+    void settle(boolean hears, long nowNs) {
+        if (nextStandby == null || (standby != null && standby.heard.isSound(nowNs))) {
+            return;
+        } else if (nextIsSpare && !hears) {
+            nextStandby.hurry(nowNs);
+        }
+        boolean plays = nextStandby.heard.isSound(nowNs);
+        if (nextIsSpare && hears && !plays && nextStandby.keys() != null) {
+            hangUp(nextStandby);
             nextStandby = null;
-            failed = line.keys() != null ? "" : failed;
+        } else if (plays || nowNs - (nextIsSpare ? Reception.FLAW_NS : 0) >= nextReadyNs) {
+            promote();
         }
+    }
+
+    private void promote() {
+        if (nextIsSpare && standby != null) {
+            failed = standby.server();
+            spare = null;
+        }
+        hangUp(standby);
+        standby = nextStandby;
+        nextStandby = null;
+    }
+
+    boolean isTryingSpare() {
+        return nextStandby != null && nextIsSpare;
+    }
+
+    void setSpare(Reply.@Nullable Neighbour named) {
+        spare = named;
+    }
+
+    /**
+     * When to dial the spare: at once without a standby, and otherwise as late in a silence as its audio can still come
+     * in time.
+     */
+    long spareAtNs(long nowNs) {
+        if (spare == null || server == null || isTryingSpare() || spare.name().equals(server.server())) {
+            return Long.MAX_VALUE;
+        } else if (standby == null) {
+            return 0;
+        }
+        long atNs = lastToPlay(server).heard.lastChanceNs();
+        boolean isNew = !spare.name().equals(standby.server());
+        return isNew && !gate.jam.isOn(nowNs) && atNs > spareTriedNs ? atNs : Long.MAX_VALUE;
+    }
+
+    /** It is tried once in a silence, and stays the spare until it is the standby. */
+    Reply.@Nullable Neighbour trySpare(long nowNs) {
+        Reply.Neighbour tried = spare;
+        spare = standby == null ? null : spare;
+        spareTriedNs = nowNs;
+        return tried;
+    }
+
+    /** The server whose absence is to start a new standby. */
+    Line lastToPlay(Line seated) {
+        return standby != null && standby.heard.lastChanceNs() > seated.heard.lastChanceNs() ? standby : seated;
     }
 
     /** Forgets a line that its server has ended, or that no longer answers. */

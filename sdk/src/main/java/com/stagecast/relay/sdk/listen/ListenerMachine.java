@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.secure.Voucher;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -166,7 +167,8 @@ public final class ListenerMachine implements Machine {
             }
         }
         hasSlept(); // after a sleep, no stamp can be made out
-        Line dialled = search.line() != null ? search.line() : lines.newestStandby();
+        Line next = lines.nextStandby();
+        Line dialled = search.line() != null ? search.line() : next != null ? next : lines.standby();
         if (dialled != null && dialled.awaitsWelcomeFrom(from) && AudioCipher.mayBeFor(dialled.id, in)) {
             dialled.onAudio(nowNs);
         } else {
@@ -227,7 +229,7 @@ public final class ListenerMachine implements Machine {
             onPong(line, pong, nowNs);
         } else if (reply instanceof Reply.Welcome welcome && line.keys() == null) {
             onWelcome(line, welcome, nowNs);
-        } else if (reply instanceof Reply.Standby advice && line == lines.server()) {
+        } else if (reply instanceof Reply.Advice advice && line == lines.server()) {
             onAdvice(advice, nowNs);
         } else if (reply instanceof Reply.Move move && line == lines.server()) {
             startMove(move.leaveCell(), nowNs);
@@ -259,11 +261,10 @@ public final class ListenerMachine implements Machine {
             search.onWelcome(line, joined);
         }
         if (joined == null) {
-            lines.standBy(line);
-            failover.reset();
+            lines.standBy(line, false, nowNs);
         } else {
             sit(line, joined.generation(), nowNs);
-            onAdvice(welcome.standby(), nowNs);
+            onAdvice(welcome.advice(), nowNs);
         }
     }
 
@@ -272,27 +273,30 @@ public final class ListenerMachine implements Machine {
         if (line == lines.server()) {
             lines.setOnPanel(pong.onPanel());
             lines.reports.onPong(pong.askedNs());
-            onAdvice(pong.standby(), nowNs);
+            onAdvice(pong.advice(), nowNs);
         }
     }
 
-    private void onAdvice(Reply.@Nullable Standby advice, long nowNs) {
-        Line server = lines.server();
+    private void onAdvice(Reply.Advice advice, long nowNs) {
         Line newest = lines.newestStandby();
-        if (advice == null || server == null || failover.state() == Failover.State.COMPARING) {
+        Reply.Neighbour named = advice.standby();
+        lines.setSpare(advice.spare());
+        if (named == null || (silentSinceNs != 0 && lines.isTryingSpare())) {
             return;
         }
         // Advice that was sent twice must not break off the handshake that it started.
-        if (newest == null || !newest.server().equals(advice.name()) || nowNs - newest.dialedNs > Timing.SECOND) {
-            dial(advice, server.server());
+        if (newest == null || !newest.server().equals(named.name()) || nowNs - newest.dialedNs > Timing.SECOND) {
+            dial(named, false, nowNs);
         }
     }
 
-    private boolean dial(Reply.Standby standby, String behind) {
-        Line dialled = search.dial(standby, behind);
+    /** Dials a standby for the server. Without one, the standby is to play at once. */
+    private boolean dial(Reply.@Nullable Neighbour standby, boolean isSpare, long nowNs) {
+        Line server = lines.server();
+        String behind = server == null ? "" : (isSpare ? lines.lastToPlay(server) : server).server();
+        Line dialled = standby == null ? null : search.dial(standby, behind, server == null ? 0 : server.rttNs());
         if (dialled != null) {
-            Line server = lines.server();
-            lines.standBy(dialled.expecting(server == null ? 0 : server.rttNs()));
+            lines.standBy(dialled, isSpare, nowNs);
         }
         return dialled != null;
     }
@@ -333,9 +337,14 @@ public final class ListenerMachine implements Machine {
 
     private long tend(long nowNs) {
         boolean moving = nowNs < moveUntilNs;
-        long nextNs = lines.onTick(nowNs);
+        if (nowNs >= lines.spareAtNs(nowNs)) {
+            dial(lines.trySpare(nowNs), true, nowNs);
+        }
+        lines.settle(hears(lines.server(), nowNs), nowNs);
+        long nextNs = Math.min(lines.onTick(nowNs), lines.spareAtNs(nowNs));
         Line lapsed = lines.takeLapsed();
-        if (lapsed != null && dial(new Reply.Standby(lapsed.server(), lapsed.address), "")) {
+        if (lapsed != null
+                && dial(new Reply.Neighbour(lapsed.server(), lapsed.address, Voucher.none()), false, nowNs)) {
             gate.jam.onOutage(nowNs);
             return nowNs;
         }
@@ -381,8 +390,7 @@ public final class ListenerMachine implements Machine {
             dueNs = Math.min(dueNs, server.knock(nowNs));
         }
         if (server != null && !covered && nowNs >= server.heard.promisedByNs()) {
-            // A request for cover finds out the same, if there is a standby to ask.
-            server.onSilence(standby == null || standby.keys() == null ? Failover.TRIAL_NS / 12 : Failover.TRIAL_NS);
+            server.onSilence(Failover.TRIAL_NS);
             dueNs = Math.min(dueNs, server.onTick());
         }
         if (standby == null || !standby.hasSaidHello()) {
@@ -390,12 +398,15 @@ public final class ListenerMachine implements Machine {
             return dueNs;
         }
         Reception cover = standby.heard;
-        if (server != null && server.heard.isLosing() && failover.state() != Failover.State.TRUSTING) {
+        if (server != null
+                && server.heard.isLosing()
+                && server.heard.isPlaying(nowNs)
+                && failover.state() != Failover.State.TRUSTING) {
             failover.onServerLosing();
         }
         boolean busy = server != null && server.heard.isBusy(nowNs);
         boolean unsteady = gate.isLossy(nowNs) || (server != null && server.heard.isUnsteady());
-        failover.expectAnswersWithin(busy ? Backoff.LONGEST_NS : unsteady ? 0 : Failover.TRIAL_NS / 4);
+        failover.describeLink(unsteady, busy);
         Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
         Failover.Grade coverGrade = cover.grade(server == null ? cover : server.heard, nowNs);
         return Math.min(dueNs, failover.step(grade, coverGrade, moving || server == null, standby, gate.mark(), nowNs));
@@ -416,7 +427,12 @@ public final class ListenerMachine implements Machine {
         if (hears(lines.former(), nowNs) && !gate.isInOrder(nowNs)) {
             return gate.repair(lines.former(), server, nowNs);
         }
-        return hears(standby, nowNs) ? gate.repair(standby, server, nowNs) : gate.repair(server, standby, nowNs);
+        Line cover = hears(standby, nowNs) ? standby : null;
+        Line seated = hears(server, nowNs) ? server : null;
+        if (cover != null && (seated == null || cover.isUnasked())) {
+            return gate.repair(cover, seated, nowNs);
+        }
+        return gate.repair(server, cover, nowNs);
     }
 
     private Search.Goal goal(boolean moving, long nowNs) {

@@ -21,7 +21,7 @@ final class Reception {
     private static final long KNOCK_NS = 160 * Timing.MS;
 
     /** How long a lost datagram counts against a server, and how far behind the other it may be. */
-    private static final long FLAW_NS = 100 * Timing.MS;
+    static final long FLAW_NS = 100 * Timing.MS;
 
     /** The quickest transit and the longest queue are forgotten at this rate, which outruns any clock's drift. */
     private static final int FORGET_DIVISOR = 200;
@@ -38,12 +38,14 @@ final class Reception {
     private long stampUs;
     private long audioNs;
     private long promisedByNs;
+    private long lastChanceNs;
     private long overdueNs = Long.MAX_VALUE;
     private long promiseNs;
     private long holdNs;
     private long ageNs;
     private long newFrameNs;
     private long missedNs;
+    private long flawedUntilNs;
     private long quickestNs = Long.MAX_VALUE;
     private long queueNs;
     private long longestQueueNs;
@@ -74,13 +76,13 @@ final class Reception {
         return busy && nowNs - audioNs < Timing.SECOND;
     }
 
-    /** Whether it has lately sent anything, and had time to spare. */
-    boolean isHelpful(long nowNs) {
-        return !busy && nowNs - audioNs < Timing.SECOND;
-    }
-
     boolean isLosing() {
         return lostShare > STRAINING_LOSS;
+    }
+
+    /** When its last datagram came. */
+    long audioNs() {
+        return audioNs;
     }
 
     boolean isUnasked() {
@@ -106,7 +108,8 @@ final class Reception {
             return Grade.FAILING;
         }
         boolean behind = other.isSound(nowNs) && ageNs - holdNs - other.ageNs > FLAW_NS;
-        return behind || isOverdue(nowNs) || nowNs - missedNs < FLAW_NS ? Grade.FLAWED : Grade.WHOLE;
+        boolean missedByCell = other.unasked && other.isSound(nowNs) && isLosing();
+        return behind || missedByCell || isOverdue(nowNs) || nowNs < flawedUntilNs ? Grade.FLAWED : Grade.WHOLE;
     }
 
     /** Whether its next datagram is missing on a link that loses them. It is asked again before its standby is. */
@@ -123,6 +126,11 @@ final class Reception {
 
     long promisedByNs() {
         return promisedByNs;
+    }
+
+    /** After this, no other server can be asked in time to keep a gap within the promise. */
+    long lastChanceNs() {
+        return Math.max(lastChanceNs, feedAlive ? promisedByNs : 0);
     }
 
     /** How long it may keep a frame back to bundle it. */
@@ -163,6 +171,8 @@ final class Reception {
     /** Frames that it sent came, or never did. The second count is a difference of sequences, which may have jumped. */
     void count(int came, long missed, long nowNs) {
         if (missed > 0) {
+            // One run of losses is usually a burst on the listener's own link.
+            flawedUntilNs = nowNs - missedNs < Timing.MAX_AGE_NS ? nowNs + FLAW_NS : 0;
             missedNs = nowNs;
             lostShare += (1 - lostShare) * (double) Math.min(missed, LOSS_FRAMES / 4) / LOSS_FRAMES;
         }
@@ -203,6 +213,7 @@ final class Reception {
             // In speech the gap runs from the last new frame: a beacon or a late answer does not start it afresh.
             long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - newFrameNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
+            lastChanceNs = feedAlive ? nowNs + detourNs : lastChanceNs;
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;
         }
     }

@@ -5,7 +5,7 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
-/** Asks for the frames of a hole: of one server, and once that has had time to answer, of the other as well. */
+/** Asks for the frames of a hole: of one server, and once that has had time to answer, of another that plays. */
 final class Repair {
     /** The datagram may only have been overtaken. */
     private static final long FIRST_ASK_NS = 4 * Timing.MS;
@@ -16,7 +16,6 @@ final class Repair {
     private final Backoff backoff;
     private Mark after = Mark.NONE;
     private long sinceNs;
-    private long tryAtNs;
     private long askAtNs = Long.MAX_VALUE;
 
     Repair(Jam jam) {
@@ -36,22 +35,18 @@ final class Repair {
         if (upTo == null || first == null) {
             askAtNs = Long.MAX_VALUE;
         } else if (isIdle()) {
-            backoff.reset();
-            after = mark;
-            sinceNs = nowNs;
+            begin(mark, nowNs);
             askAtNs = nowNs + FIRST_ASK_NS;
         } else if (nowNs >= askAtNs) {
-            if (mark.isAfter(after)) { // the hole is another
-                backoff.reset();
-                after = mark;
-                sinceNs = nowNs;
+            if (mark.isAfter(after)) {
+                begin(mark, nowNs);
             }
             Request.Resend resend = new Request.Resend(mark, upTo);
             boolean busy = first.heard.isBusy(nowNs);
             if (!busy) {
                 first.send(resend);
             }
-            if (second != null && (busy || nowNs - sinceNs > 2 * first.rttNs()) && mayAsk(second, nowNs)) {
+            if (second != null && (busy || nowNs - sinceNs > 2 * first.rttNs()) && !second.heard.isBusy(nowNs)) {
                 second.send(resend);
             }
             askAtNs = backoff.nextNs(first.rttNs() / 2, Math.max(first.rttNs() / 2, LONGEST_WAIT_NS), nowNs);
@@ -59,14 +54,9 @@ final class Repair {
         return askAtNs;
     }
 
-    /** A standby that is busy does not answer, and so does not say it. One that has not answered lately is asked seldom. */
-    private boolean mayAsk(Line second, long nowNs) {
-        if (second.heard.isHelpful(nowNs)) {
-            return true;
-        } else if (nowNs < tryAtNs) {
-            return false;
-        }
-        tryAtNs = nowNs + 4 * Backoff.LONGEST_NS;
-        return true;
+    private void begin(Mark mark, long nowNs) {
+        backoff.reset();
+        after = mark;
+        sinceNs = nowNs;
     }
 }

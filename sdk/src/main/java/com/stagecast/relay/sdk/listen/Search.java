@@ -106,10 +106,16 @@ final class Search implements Locator.Events {
 
     /** Dials a standby for the named server, with the ticket. Null without one. */
     @Nullable
-    Line dial(Reply.Standby standby, String server) {
-        return !hasTicket()
-                ? null
-                : new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server));
+    Line dial(Reply.Neighbour standby, String server, long rttNs) {
+        if (!hasTicket()) {
+            return null;
+        }
+        Line dialled = new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server))
+                .expecting(rttNs);
+        if (standby.voucher().length > 0) {
+            dialled.skipProbe(standby.voucher(), cell, rttNs);
+        }
+        return dialled;
     }
 
     /** Has these servers tried last: a door may not know yet that they have failed, or cannot know. */

@@ -20,6 +20,7 @@ class FailoverTest implements Failover.Standby {
     private long nowNs = 100 * Timing.SECOND;
     private boolean unasked;
     private boolean poor;
+    private boolean playsOn;
     private boolean leaving;
 
     @Test
@@ -48,12 +49,12 @@ class FailoverTest implements Failover.Standby {
 
     @Test
     void coverIsAskedForAtOnceAndThenLessAndLessOften() {
-        failover.expectAnswersWithin(25 * Timing.MS);
+        failover.describeLink(false, false);
         assertThat(after(1, FAILING, FAILING)).isEqualTo(State.ASKING);
         assertThat(sent).singleElement().isInstanceOf(Request.Cover.class);
 
         after(2000, FAILING, FAILING);
-        assertThat(sent).hasSizeBetween(8, 11);
+        assertThat(sent).hasSizeBetween(7, 9);
         sent.clear();
         after(3000, FAILING, FAILING);
         assertThat(sent).hasSize(5);
@@ -61,8 +62,9 @@ class FailoverTest implements Failover.Standby {
 
     @Test
     void onALossyLinkCoverIsAskedForSteadilyForASecond() {
+        failover.describeLink(true, false);
         after(1000, FAILING, FAILING);
-        assertThat(sent).hasSizeBetween(23, 26);
+        assertThat(sent).hasSizeBetween(23, 26).containsOnly(new Request.Cover(Mark.NONE, 0));
         sent.clear();
         after(2000, FAILING, FAILING);
         assertThat(sent).hasSizeLessThan(10);
@@ -76,6 +78,11 @@ class FailoverTest implements Failover.Standby {
 
         after(100, WHOLE, WHOLE);
         assertThat(sent).containsOnlyOnce(new Request.Rest());
+
+        sent.clear();
+        playsOn = true;
+        after(100, WHOLE, WHOLE);
+        assertThat(sent).containsExactly(new Request.Rest());
     }
 
     @Test
@@ -109,8 +116,19 @@ class FailoverTest implements Failover.Standby {
     }
 
     @Override
-    public void send(Request request) {
-        sent.add(request);
+    public void cover(Mark after) {
+        sent.add(new Request.Cover(after, 0));
+    }
+
+    @Override
+    public void rest() {
+        playsOn = false;
+        sent.add(new Request.Rest());
+    }
+
+    @Override
+    public boolean playsOn() {
+        return playsOn;
     }
 
     @Override

@@ -1,0 +1,115 @@
+package com.stagecast.relay.system.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Datagram;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The third server, which a listener knows of and dials once its standby is used or fails. */
+class SpareTest {
+    @ParameterizedTest
+    @CsvSource({"20,0", "20,300", "200,0", "200,150", "200,450", "200,800"})
+    void aStandbyThatDiesOnTheHeelsOfTheServerCostsUnderHalfASecond(int rttMs, int laterMs) {
+        Show show = new Show(1, 4, rttMs + laterMs);
+        Phone phone = show.seat(1, rttMs).getFirst();
+        SimNode standby = show.cluster.node(phone.machine.standby());
+
+        show.kill(show.serverOf(phone));
+        show.run(laterMs);
+        show.kill(standby);
+        show.run(2000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200})
+    void aStandbyThatIsMuteUnnoticedCostsUnderHalfASecond(int rttMs) {
+        Show show = new Show(1, 3, rttMs);
+        Phone phone = show.seat(1, rttMs).getFirst();
+
+        show.impose(show.cluster.node(phone.machine.standby()), Show.MUTE);
+        show.run(1000);
+        show.kill(show.serverOf(phone));
+        show.run(2000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
+    @Test
+    void aSpareThatWasDialledForNothingIsLeftAndStillServes() {
+        Show show = new Show(1, 3, 1);
+        Phone phone = show.seat(1, 90).getFirst();
+        String standby = phone.machine.standby();
+        phone.offline = true;
+        show.run(330);
+        phone.offline = false;
+        show.run(600);
+        assertThat(phone.machine.standby()).isEqualTo(standby);
+        assertThat(show.count("standbys")).isEqualTo(1);
+
+        phone.startCounting();
+        show.kill(show.cluster.node(standby));
+        show.kill(show.serverOf(phone));
+        show.run(2000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
+    @Test
+    void aStandbyIsDialledWithNoProbe() {
+        Show show = new Show(1, 3, 2);
+        List<Address> probed = new ArrayList<>();
+        show.loses = (from, to, datagram) -> {
+            if (datagram[0] == Datagram.PROBE && show.byAddress.containsKey(from)) {
+                probed.add(to);
+            }
+            return false;
+        };
+
+        Phone phone = show.seat(1, 20).getFirst();
+
+        assertThat(phone.machine.standby()).isNotNull();
+        assertThat(probed).containsOnly(show.serverOf(phone).process().address());
+    }
+
+    @Test
+    void aVoucherForAnotherAddressCostsOneRoundTrip() {
+        Show show = new Show(1, 3, 3);
+        Phone phone = show.seat(1, 200).getFirst();
+        SimNode standby = show.cluster.node(phone.machine.standby());
+
+        phone.rebind();
+        show.kill(standby);
+        show.kill(show.serverOf(phone));
+        show.run(2000);
+
+        assertThat(phone.gapMs()).isBetween(500L, 700L);
+    }
+
+    @Test
+    void aServerThatWakesInASilenceOwesNoFramesThatHaveExpired() {
+        Show show = new Show(1, 1, 4);
+        Phone phone = show.seat(1, 20).getFirst();
+        SimNode server = show.serverOf(phone);
+        show.fixBundle(3);
+        show.run(4000);
+
+        show.cluster.fleet().pause(server.node());
+        show.run(100);
+        show.talking = false;
+        show.run(800);
+        phone.startCounting();
+        show.cluster.fleet().resume(server.node());
+        show.run(500);
+
+        assertThat(phone.receivedAudio).isBetween(1L, 20L);
+    }
+}
