@@ -19,8 +19,6 @@ import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.security.TlsConf.CertificatesConf;
-import org.apache.ratis.security.TlsConf.PrivateKeyConf;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.bouncycastle.asn1.ASN1Encodable;
@@ -60,9 +58,8 @@ public final class GroupTls {
                     // The JDK's ciphers are fast only under the optimising compiler, which small nodes do without.
                     .setSslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                     .setProtocols("TLSv1.3")
-                    .setPrivateKey(new PrivateKeyConf(key.getPrivate()))
-                    .setKeyCertificates(new CertificatesConf(
-                            envelope(identity, key.getPublic().getEncoded())))
+                    .setKeyManager(new OneKey(
+                            key.getPrivate(), envelope(identity, key.getPublic().getEncoded())))
                     .setTrustManager(new MembersOnly(identity.trust(), group))
                     .build();
         } catch (GeneralSecurityException | IOException e) {
