@@ -32,6 +32,12 @@ final class Applier extends BaseStateMachine {
     /** So that a state which has shrunk leaves a quiet disk too. */
     private static final Duration SNAPSHOT_EVERY = Duration.ofMinutes(1);
 
+    /** A member that starts replays about 5,000 entries a second, and no write is taken until it has. */
+    private static final int SHORT_REPLAY = 500;
+
+    /** Writing this much of a snapshot costs about what one entry does, so snapshots at most double the log's work. */
+    private static final int SNAPSHOT_BYTES_PER_ENTRY = 2 << 10;
+
     private final Setup setup;
     private final DataDirectory directory;
     private final Replica replica;
@@ -109,7 +115,9 @@ final class Applier extends BaseStateMachine {
 
     boolean wantsCompaction() {
         long bytes = bytesSinceSnapshot.get();
+        long entries = getLastAppliedTermIndex().getIndex() - snapshotIndex();
         return bytes > Math.max(setup.tuning().snapshotEveryBytes(), snapshotBytes)
+                || entries > Math.max(SHORT_REPLAY, snapshotBytes / SNAPSHOT_BYTES_PER_ENTRY)
                 || (bytes > 0 && System.nanoTime() - snapshotNs > SNAPSHOT_EVERY.toNanos());
     }
 
