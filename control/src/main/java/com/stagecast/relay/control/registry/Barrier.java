@@ -45,6 +45,9 @@ final class Barrier {
     private static final long PROPOSE_AGAIN_NS = 200 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** Ten times what a look at a fence costs. News and fences both grow with the hand-offs, and each look is at all. */
+    private static final long REST_NS_PER_FENCE = 40_000;
+
     private final Env env;
     private final Mesh mesh;
     private final RegistryState state;
@@ -55,6 +58,7 @@ final class Barrier {
     private final Map<Long, Run> runs = new HashMap<>();
     private final Writer out = new Writer();
     private long checkAtNs;
+    private long restUntilNs;
 
     private static final class Run {
         final List<Watch> watches;
@@ -96,7 +100,7 @@ final class Barrier {
 
     /** The fences, the slots or the voters' progress have changed. */
     void wake() {
-        checkAtNs = 0;
+        checkAtNs = Math.min(checkAtNs, restUntilNs);
     }
 
     /** Forgets everything, as a member does that no longer leads. */
@@ -134,6 +138,7 @@ final class Barrier {
     long onTick(long now) {
         if (now >= checkAtNs) {
             checkAtNs = NEVER;
+            restUntilNs = now + REST_NS_PER_FENCE * Math.max(0, state.fences().all().size() - 1);
             runs.keySet().removeIf(version -> state.fences().at(version) == null);
             if (!state.fences().all().isEmpty()) {
                 List<Blocked> byLane = Stream.of(Lane.values())
