@@ -138,7 +138,8 @@ final class Barrier {
     long onTick(long now) {
         if (now >= checkAtNs) {
             checkAtNs = NEVER;
-            restUntilNs = now + REST_NS_PER_FENCE * Math.max(0, state.fences().all().size() - 1);
+            restUntilNs =
+                    now + REST_NS_PER_FENCE * Math.max(0, state.fences().all().size() - 1);
             runs.keySet().removeIf(version -> state.fences().at(version) == null);
             if (!state.fences().all().isEmpty()) {
                 List<Blocked> byLane = Stream.of(Lane.values())
