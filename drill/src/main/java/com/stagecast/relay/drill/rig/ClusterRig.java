@@ -93,7 +93,8 @@ public abstract class ClusterRig implements Rig {
         List<Node> replaced = List.copyOf(servers.subList(0, (int) Math.round(share * servers.size())));
         replaced.forEach(injector::destroy);
         // All are laid out first, or every node would read a new cluster file for each.
-        List<Node> fresh = replaced.stream().map(_ -> layout.addVoiceServer(cell)).toList();
+        List<Node> fresh =
+                replaced.stream().map(_ -> layout.addVoiceServer(cell)).toList();
         for (int i = 0; i < replaced.size(); i++) {
             enrol(fresh.get(i));
             strikeOff(replaced.get(i), timer.nowNs() + STRIKE_OFF_WITHIN_NS);

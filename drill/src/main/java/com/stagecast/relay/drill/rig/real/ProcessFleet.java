@@ -87,9 +87,17 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
         long neighbours =
                 Math.max(1, premises.sharing(nodes(), each -> each.roles().equals(node.roles())));
         long cores = Math.max(2, Runtime.getRuntime().availableProcessors() / neighbours);
-        return (light ? Jvm.LIGHT : Jvm.LOADED)
+        return (light ? Jvm.LIGHT : Jvm.LOADED.with(heap(node)))
                 .with("-XX:ActiveProcessorCount=" + cores)
                 .running(DrillNode.class);
+    }
+
+    /** A heap that grows in a stampede stops its threads, for 20 µs a page on some virtual machines. */
+    private String[] heap(Node node) {
+        int mib = node.has(Role.DIRECTORY) ? 1024 : 512;
+        return isSpread() && (node.has(Role.VOICE) || node.has(Role.DIRECTORY))
+                ? new String[] {"-Xms" + mib + "m", "-XX:SoftMaxHeapSize=" + mib + "m", "-Xmx2g"}
+                : new String[0];
     }
 
     private static boolean has(Scenario scenario, Fault.Kind kind) {
