@@ -30,7 +30,8 @@ final class JoinBench {
     JoinBench(Trial trial, Testbed testbed) {
         this.trial = trial;
         this.testbed = testbed;
-        tokens = IntStream.range(0, PARTICIPANTS)
+        long offered = trial.joinRates().stream().mapToLong(rate -> rate).sum() * (trial.warmUpS() + trial.seconds());
+        tokens = IntStream.range(0, (int) Math.min(PARTICIPANTS, offered))
                 .parallel()
                 .mapToObj(number -> testbed.token("visitor-" + number, 0, Claims.Access.LISTENER))
                 .toList();
@@ -106,7 +107,7 @@ final class JoinBench {
         for (long elapsedNs = STEP_NS; elapsedNs <= seconds * Timing.SECOND; elapsedNs += STEP_NS) {
             Testbed.sleepUntil(fromNs + elapsedNs);
             for (; started < before + rate * elapsedNs / Timing.SECOND; started++) {
-                sections.get((int) (started % sections.size())).arrive(tokens.get((int) (started % PARTICIPANTS)));
+                sections.get((int) (started % sections.size())).arrive(tokens.get((int) (started % tokens.size())));
             }
         }
     }
