@@ -12,7 +12,7 @@ import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.RSAKey;
-import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jose.util.Base64URL;
 import com.stagecast.relay.protocol.secure.Curves;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -28,7 +28,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
 /** One public key of the token issuer. The key decides the algorithm, and a token's header can only agree with it. */
-record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<SignedJWT> signed) {
+record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<SignedToken> signed) {
     private static final int MIN_RSA_BITS = 2048;
 
     static IssuerKey of(JWK jwk) throws JOSEException {
@@ -62,7 +62,7 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
         JWSVerifier verifier = new RSASSAVerifier(key);
         return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.RS256), token -> {
             try {
-                return token.verify(verifier);
+                return verifier.verify(token.header(), token.signingInput(), Base64URL.encode(token.signature()));
             } catch (JOSEException e) {
                 return false;
             }
@@ -78,10 +78,10 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
                 curve);
         return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.ES256), token -> {
             Signer verifier = new DSADigestSigner(new ECDSASigner(), new SHA256Digest(), PlainDSAEncoding.INSTANCE);
-            byte[] input = token.getSigningInput();
+            byte[] input = token.signingInput();
             verifier.init(false, point);
             verifier.update(input, 0, input.length);
-            return verifier.verifySignature(token.getSignature().decode());
+            return verifier.verifySignature(token.signature());
         });
     }
 
@@ -92,9 +92,9 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
             throw new JOSEException("its x is not an Ed25519 public key");
         }
         return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.EdDSA, JWSAlgorithm.Ed25519), token -> {
-            byte[] signature = token.getSignature().decode();
+            byte[] signature = token.signature();
             return signature.length == Ed25519.SIGNATURE_SIZE
-                    && Curves.inUse().verify(bytes, token.getSigningInput(), signature);
+                    && Curves.inUse().verify(bytes, token.signingInput(), signature);
         });
     }
 }

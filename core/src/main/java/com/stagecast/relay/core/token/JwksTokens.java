@@ -4,7 +4,6 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.SignedJWT;
 import com.stagecast.relay.protocol.name.Names;
 import java.text.ParseException;
 import java.util.ArrayList;
@@ -29,7 +28,7 @@ public final class JwksTokens implements Tokens {
     private record Trusted(IssuerKey key, Purpose purpose) {}
 
     private interface Opener {
-        JWTClaimsSet claimsOf(SignedJWT jwt) throws BadTokenException, ParseException;
+        JWTClaimsSet claimsOf(SignedToken jwt) throws BadTokenException, ParseException;
     }
 
     /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
@@ -44,17 +43,17 @@ public final class JwksTokens implements Tokens {
 
     /** What a token says, whoever signed it. Only for one that something else proves to have been verified. */
     static Claims readUnverified(String token, long wallMs) throws BadTokenException {
-        return read(token, wallMs, SignedJWT::getJWTClaimsSet);
+        return read(token, wallMs, SignedToken::claims);
     }
 
     private static Claims read(String token, long wallMs, Opener opener) throws BadTokenException {
         if (token.length() > MAX_TOKEN_LENGTH) {
             throw new BadTokenException("the token is over " + MAX_TOKEN_LENGTH + " characters");
         }
-        SignedJWT jwt;
+        SignedToken jwt;
         try {
-            jwt = SignedJWT.parse(token);
-        } catch (ParseException | RuntimeException e) { // Nimbus throws unchecked for some headers, such as "null".
+            jwt = SignedToken.parse(token);
+        } catch (ParseException | RuntimeException e) { // such as a header of "null"
             throw new BadTokenException("the token is not a signed JWT");
         }
         try {
@@ -67,23 +66,26 @@ public final class JwksTokens implements Tokens {
     }
 
     /** The claims are parsed only once a key has signed them. A key may be listed once for each of its purposes. */
-    private JWTClaimsSet trustedClaims(SignedJWT jwt) throws BadTokenException, ParseException {
-        if (jwt.getHeader().getCriticalParams() != null) {
+    private JWTClaimsSet trustedClaims(SignedToken jwt) throws BadTokenException, ParseException {
+        if (jwt.header().getCriticalParams() != null) {
             throw new BadTokenException("the token has a 'crit' header, and no extension is supported");
         }
-        List<Trusted> fitting =
-                keys.stream().filter(each -> each.key().fits(jwt.getHeader())).toList();
-        if (fitting.isEmpty()) {
-            throw new BadTokenException("no trusted key has the token's 'kid' and 'alg' (EdDSA, ES256 or RS256)");
-        }
-        String objection = "the token's signature is wrong";
-        for (Trusted trusted : fitting) {
+        String objection = null;
+        for (Trusted trusted : keys) {
+            if (!trusted.key().fits(jwt.header())) {
+                continue;
+            }
+            objection = objection == null ? "the token's signature is wrong" : objection;
             if (trusted.key().signed().test(jwt)) {
-                objection = trusted.purpose().objectionTo(jwt.getJWTClaimsSet());
+                JWTClaimsSet claims = jwt.claims();
+                objection = trusted.purpose().objectionTo(claims);
                 if (objection == null) {
-                    return jwt.getJWTClaimsSet();
+                    return claims;
                 }
             }
+        }
+        if (objection == null) {
+            throw new BadTokenException("no trusted key has the token's 'kid' and 'alg' (EdDSA, ES256 or RS256)");
         }
         throw new BadTokenException(objection);
     }

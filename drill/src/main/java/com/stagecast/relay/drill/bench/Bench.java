@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.bench;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.node.BoringSsl;
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ public final class Bench {
 
     public static void main(String[] args) {
         NodeMain.exitWithOwner();
+        BoringSsl.install();
         try {
             runHere(new ObjectMapper().readValue(args[0], Trial.class), Boolean.parseBoolean(args[1]));
         } catch (IOException | UncheckedIOException e) {

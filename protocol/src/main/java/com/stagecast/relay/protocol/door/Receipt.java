@@ -9,7 +9,8 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
-import org.bouncycastle.crypto.digests.SHA256Digest;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /**
  * A voice server's word that it had admitted a participant with a token, and still had them when it signed. For a
@@ -44,12 +45,11 @@ public record Receipt(long room, long generation, Stamp stamp, Certificate signe
 
     /** Tells a token from any other that its holder could make while a receipt lasts. */
     public static long digest(String token) {
-        SHA256Digest sha = new SHA256Digest();
-        byte[] bytes = token.getBytes(UTF_8);
-        byte[] hash = new byte[sha.getDigestSize()];
-        sha.update(bytes, 0, bytes.length);
-        sha.doFinal(hash, 0);
-        return new Reader(hash).u64();
+        try {
+            return new Reader(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8))).u64();
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every Java platform has SHA-256", e);
+        }
     }
 
     public static Receipt sign(Identity node, long room, String participant, long generation, Stamp stamp) {

@@ -20,6 +20,13 @@ public class Curves {
         inUse = curves;
     }
 
+    /** The public key of a secret, for {@link #agree}. */
+    public byte[] exchangeKey(byte[] secret) {
+        byte[] publicKey = new byte[X25519.POINT_SIZE];
+        X25519.generatePublicKey(secret, 0, publicKey, 0);
+        return publicKey;
+    }
+
     /** The shared secret, or null if the other's key is degenerate. */
     public byte @Nullable [] agree(byte[] secret, byte[] othersKey) {
         byte[] shared = new byte[X25519.POINT_SIZE];

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Random;
-import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +25,14 @@ final class Exchange {
             .toBytes();
 
     private final byte[] secret;
-    private final byte[] publicKey = new byte[KEY_BYTES];
+    private final byte[] publicKey;
 
     /** A secret, and the share from which the other end recovers it. */
     record Agreement(byte[] share, byte[] secret) {}
 
     Exchange(Random random) {
         secret = Keys.random(random, KEY_BYTES);
-        X25519.generatePublicKey(secret, 0, publicKey, 0);
+        publicKey = Curves.inUse().exchangeKey(secret);
     }
 
     byte[] publicKey() {

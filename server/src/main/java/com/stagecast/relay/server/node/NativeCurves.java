@@ -3,10 +3,10 @@ package com.stagecast.relay.server.node;
 import com.stagecast.relay.protocol.secure.Curves;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
-import java.security.PrivateKey;
 import java.security.Provider;
 import java.security.Signature;
 import java.util.Arrays;
+import java.util.Objects;
 import javax.crypto.KeyAgreement;
 import org.conscrypt.Conscrypt;
 import org.conscrypt.OpenSSLX25519PrivateKey;
@@ -17,39 +17,57 @@ import org.jspecify.annotations.Nullable;
 
 /** BoringSSL's curves, through Conscrypt. They take half of the time, and need no compiler to get there. */
 final class NativeCurves extends Curves {
+    private static final byte[] BASE_POINT = Arrays.copyOf(new byte[] {9}, 32);
+
     private final Provider provider = Conscrypt.newProvider();
+    private final ThreadLocal<Engines> engines = ThreadLocal.withInitial(() -> new Engines(provider));
 
-    /** A node signs with one key, and preparing it costs as much as a signature. */
-    private volatile @Nullable Prepared last;
+    /** One thread's. They keep their last keys, since a node signs with one, and most tokens are checked with one. */
+    private static final class Engines {
+        final KeyAgreement agreement;
+        final Signature signer;
+        final Signature verifier;
+        byte[] signersKey = {};
+        byte[] verifiersKey = {};
 
-    private record Prepared(byte[] publicKey, PrivateKey key) {}
+        Engines(Provider provider) {
+            try {
+                agreement = KeyAgreement.getInstance("XDH", provider);
+                signer = Signature.getInstance("Ed25519", provider);
+                verifier = Signature.getInstance("Ed25519", provider);
+            } catch (GeneralSecurityException e) {
+                throw new AssertionError("Conscrypt has X25519 and Ed25519", e);
+            }
+        }
+    }
+
+    @Override
+    public byte[] exchangeKey(byte[] secret) {
+        return Objects.requireNonNull(agree(secret, BASE_POINT));
+    }
 
     @Override
     public byte @Nullable [] agree(byte[] secret, byte[] othersKey) {
+        KeyAgreement agreement = engines.get().agreement;
         try {
-            KeyAgreement agreement = KeyAgreement.getInstance("XDH", provider);
             agreement.init(new OpenSSLX25519PrivateKey(secret));
             agreement.doPhase(new OpenSSLX25519PublicKey(othersKey), true);
             return agreement.generateSecret();
         } catch (InvalidKeyException degenerate) {
             return null;
-        } catch (GeneralSecurityException e) {
-            throw new AssertionError("Conscrypt has X25519", e);
         }
     }
 
     @Override
     public byte[] sign(byte[] secret, byte[] publicKey, byte[] message) {
-        Prepared prepared = last;
-        if (prepared == null || !Arrays.equals(prepared.publicKey(), publicKey)) {
-            prepared = new Prepared(publicKey, new OpenSslEdDsaPrivateKey(secret));
-            last = prepared;
-        }
+        Engines own = engines.get();
         try {
-            Signature signer = Signature.getInstance("Ed25519", provider);
-            signer.initSign(prepared.key());
-            signer.update(message);
-            return signer.sign();
+            if (!Arrays.equals(own.signersKey, publicKey)) {
+                own.signer.initSign(new OpenSslEdDsaPrivateKey(secret));
+                own.signersKey = publicKey;
+            }
+            own.signer.update(message);
+            return own.signer.sign();
         } catch (GeneralSecurityException e) {
             throw new AssertionError("any 32 bytes are an Ed25519 secret", e);
         }
@@ -57,12 +75,16 @@ final class NativeCurves extends Curves {
 
     @Override
     public boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
+        Engines own = engines.get();
         try {
-            Signature verifier = Signature.getInstance("Ed25519", provider);
-            verifier.initVerify(new OpenSslEdDsaPublicKey(publicKey));
-            verifier.update(message);
-            return verifier.verify(signature);
+            if (!Arrays.equals(own.verifiersKey, publicKey)) {
+                own.verifier.initVerify(new OpenSslEdDsaPublicKey(publicKey));
+                own.verifiersKey = publicKey.clone();
+            }
+            own.verifier.update(message);
+            return own.verifier.verify(signature);
         } catch (GeneralSecurityException e) {
+            engines.remove(); // It may still hold this message.
             return false;
         }
     }

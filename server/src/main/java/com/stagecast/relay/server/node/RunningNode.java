@@ -69,6 +69,10 @@ public final class RunningNode implements AutoCloseable {
         this.hooks = hooks;
         cluster = dir.read();
         config = cluster.node(name);
+        if (config.node().has(Role.VOICE)) {
+            // In time for the handshakes with its whole cell.
+            Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
+        }
 
         credentials = new Credentials(
                 config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.counters("keys"));

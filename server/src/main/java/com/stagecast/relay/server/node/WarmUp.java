@@ -4,7 +4,6 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.Tokens;
-import com.stagecast.relay.edge.rtp.GcmCiphers;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -13,7 +12,6 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Certificate;
-import com.stagecast.relay.protocol.secure.Curves;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.Keys;
@@ -29,16 +27,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import org.conscrypt.Conscrypt;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes a voice server through the cryptography of a join until the JVM has compiled it. A server that replaces another
  * in a stampede meets its whole crowd in its first seconds. The keys are throw-away, and nothing leaves the process.
  */
 final class WarmUp implements Env {
-    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int JOINS = 1500;
     private static final int ENOUGH_REAL_JOINS = 20;
     private static final long LONGEST_NS = 2 * Timing.SECOND;
@@ -62,23 +56,11 @@ final class WarmUp implements Env {
 
     /** Real joins teach the compiler as well and need the core, so it stops once they come. */
     static void run(Counter realJoins) {
-        useBoringSsl();
+        BoringSsl.install();
         long untilNs = System.nanoTime() + LONGEST_NS;
         WarmUp warmUp = new WarmUp();
         for (int i = 0; i < JOINS && realJoins.value() < ENOUGH_REAL_JOINS && System.nanoTime() - untilNs < 0; i++) {
             warmUp.join("listener-" + i);
-        }
-    }
-
-    /** Loading it takes 70 ms, which the first listeners need not wait for. */
-    private static void useBoringSsl() {
-        try {
-            Curves.use(new NativeCurves());
-            GcmCiphers.use(Conscrypt.newProvider());
-        } catch (UnsatisfiedLinkError e) {
-            LOG.warn(
-                    "joins and WebRTC will cost more CPU: BoringSSL needs glibc, and a java.io.tmpdir that is not noexec",
-                    e);
         }
     }
 

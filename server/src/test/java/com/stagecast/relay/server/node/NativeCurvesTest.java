@@ -22,6 +22,7 @@ class NativeCurvesTest {
             byte[] other = Keys.random(random, 32);
 
             assertThat(quick.agree(secret, other)).isNotNull().isEqualTo(plain.agree(secret, other));
+            assertThat(quick.exchangeKey(secret)).isEqualTo(plain.exchangeKey(secret));
         }
     }
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.node.BoringSsl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -43,6 +44,7 @@ public final class SwarmShard implements Shard, AutoCloseable {
      * @param steer wraps each device, to change what it is told
      */
     public SwarmShard(Swarm swarm, Timer clock, int maxGhosts, UnaryOperator<Machine> steer) {
+        BoringSsl.install(); // One thread makes the key exchanges of thousands of phones.
         this.swarm = swarm;
         this.clock = clock;
         this.steer = steer;
