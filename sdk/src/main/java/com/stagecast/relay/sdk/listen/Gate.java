@@ -89,7 +89,7 @@ final class Gate {
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
         if (from.isMeasured() || nowNs - sentNs < Jam.SLOW_NS) {
-            jam.onAudio(nowNs - sentNs, nowNs); // before a pong, a slow handshake makes any audio look slow
+            jam.onAudio(from.id, nowNs - sentNs, nowNs); // before a pong, a slow handshake makes any audio look slow
         }
         boolean skipsOne =
                 head.previous().isAfter(heard.seen) && heard.isPlaying(nowNs) && !heard.seen.equals(Mark.NONE);

@@ -18,17 +18,30 @@ final class Jam {
     /** A device that has stalled reads old audio too, but all at once. */
     private static final long BACKLOG_NS = 50 * Timing.MS;
 
+    private long slowSession;
+    private long slowAloneUntilNs;
     private long slowSinceNs;
     private long slowNs;
     private long waitNs;
     private long untilNs;
 
-    /** Audio has come after this long on its way. If it is prompt, whatever is slow is not the whole path. */
-    void onAudio(long delayNs, long nowNs) {
+    /**
+     * A session's audio has come after this long on its way. If it is prompt, whatever is slow is not the whole path. So a
+     * server that is slow beside a prompt one proves nothing, even if that one has just fallen silent.
+     */
+    void onAudio(long session, long delayNs, long nowNs) {
         if (delayNs < SLOW_NS) {
+            slowSession = session == slowSession ? 0 : slowSession;
+            slowAloneUntilNs = slowSession == 0 ? 0 : nowNs + REMEMBER_NS;
             untilNs = 0;
             slowSinceNs = 0;
-        } else if (slowSinceNs == 0 || nowNs - slowNs > REMEMBER_NS) {
+            return;
+        } else if (session == slowSession && nowNs < slowAloneUntilNs) {
+            return;
+        }
+        slowSession = session;
+        slowAloneUntilNs = 0;
+        if (slowSinceNs == 0 || nowNs - slowNs > REMEMBER_NS) {
             slowSinceNs = nowNs;
         } else if (nowNs - slowSinceNs >= BACKLOG_NS) {
             onAnswer(delayNs, nowNs);
