@@ -33,7 +33,7 @@ public final class Pace {
     private static final long USUAL_WAIT_NS = 40 * Timing.MS;
 
     /** Above a phone link's jitter. */
-    private static final long USUAL_QUEUE_NS = 60 * Timing.MS;
+    static final long USUAL_QUEUE_NS = 60 * Timing.MS;
 
     private static final double TIGHT_LOAD = 0.7;
     private static final double EASY_LOAD = 0.55;
@@ -44,6 +44,9 @@ public final class Pace {
 
     /** Longer than a pause for breath, in which any server is idle. */
     private static final long MEMORY_NS = 3 * Timing.SECOND;
+
+    /** Long enough to try each step from six frames down to the usual three. */
+    private static final long NETWORK_MEMORY_NS = 4 * MEMORY_NS;
 
     final AudioShare share = new AudioShare();
 
@@ -183,7 +186,9 @@ public final class Pace {
         }
         if (sheds() || (step == MOST_FRAMES && isCongested()) || leastLoad() * growth > ADMIT_BELOW_LOAD) {
             // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
-            fullUntilNs = Math.min(nowNs + MEMORY_NS, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
+            // A calm network may only mean that a neighbour has shed for both.
+            long longestNs = wasCongested() ? NETWORK_MEMORY_NS : MEMORY_NS;
+            fullUntilNs = Math.min(nowNs + longestNs, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
         }
     }
 
@@ -242,7 +247,7 @@ public final class Pace {
     }
 
     private boolean wasCongested() {
-        return nowNs - overrunNs < 4 * MEMORY_NS;
+        return nowNs - overrunNs < NETWORK_MEMORY_NS;
     }
 
     private static int kept(int at) {

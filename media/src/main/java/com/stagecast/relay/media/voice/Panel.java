@@ -19,9 +19,24 @@ final class Panel {
     private static final int TERM_IN_ROUNDS = 30;
 
     private final Random random;
-    private final Map<Object, Integer> strainMs = new LinkedHashMap<>(); // the longest-serving first
+    private final Map<Object, Member> members = new LinkedHashMap<>(); // the longest-serving first
     private final int[] sorted = new int[SIZE];
     private long sharedNs;
+
+    private static final class Member {
+        long usualTransitNs = Long.MAX_VALUE;
+        int queueMs;
+
+        /**
+         * Where both directions share a queue, news of its growth is held up by it. How much longer that news took than the
+         * member's last calm report is then the fresher measure.
+         */
+        void onReport(int ms, long transitNs, long lagNs) {
+            boolean calm = ms * Timing.MS < Pace.USUAL_QUEUE_NS / 3;
+            usualTransitNs = calm ? transitNs : Math.min(usualTransitNs, transitNs);
+            queueMs = Math.clamp((transitNs - usualTransitNs - lagNs) / Timing.MS, ms, Integer.MAX_VALUE);
+        }
+    }
 
     Panel(Random random) {
         this.random = random;
@@ -32,21 +47,26 @@ final class Panel {
         return random.nextInt(Math.max(1, listeners) * TERM_IN_ROUNDS) < SIZE;
     }
 
-    /** Takes a listener's report if it is a member or now becomes one, and says whether it is. */
-    boolean onReport(Object listener, boolean wasDrawn, int ms) {
-        if (strainMs.size() == SIZE && !strainMs.containsKey(listener)) {
+    /**
+     * Takes a listener's report if it is a member or now becomes one, and says whether it is.
+     *
+     * @param transitNs from its sending by the listener's clock to its arrival by ours
+     * @param lagNs how much of that may have been spent in this server
+     */
+    boolean onReport(Object listener, boolean wasDrawn, int ms, long transitNs, long lagNs) {
+        if (members.size() == SIZE && !members.containsKey(listener)) {
             if (!wasDrawn) {
                 return false;
             }
-            strainMs.remove(strainMs.keySet().iterator().next());
+            members.remove(members.keySet().iterator().next());
         }
-        strainMs.put(listener, ms);
+        members.computeIfAbsent(listener, _ -> new Member()).onReport(ms, transitNs, lagNs);
         count();
         return true;
     }
 
     void remove(Object listener) {
-        if (strainMs.remove(listener) != null) {
+        if (members.remove(listener) != null) {
             count();
         }
     }
@@ -58,8 +78,8 @@ final class Panel {
 
     private void count() {
         int count = 0;
-        for (int ms : strainMs.values()) {
-            sorted[count++] = ms;
+        for (Member member : members.values()) {
+            sorted[count++] = member.queueMs;
         }
         Arrays.sort(sorted, 0, count);
         sharedNs = count < QUORUM ? 0 : sorted[count / 3] * Timing.MS;

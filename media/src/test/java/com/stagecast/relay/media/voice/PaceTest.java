@@ -32,6 +32,25 @@ class PaceTest {
         assertThat(pace.cycle()).isGreaterThan(1);
     }
 
+    @Test
+    void aServerThatHasLongShedForTheNetworkAdmitsNobodyInALullOfIt() {
+        queue(8000, 200);
+
+        queue(8000, 0);
+        assertThat(pace.sheds()).isFalse();
+        assertThat(pace.isFull()).isTrue();
+
+        queue(10_000, 0);
+        assertThat(pace.isFull()).isFalse();
+    }
+
+    private void queue(int forMs, int queueMs) {
+        for (int ms = 0; ms < forMs; ms += 20) {
+            nowNs += 20 * Timing.MS;
+            pace.adapt(0.1, queueMs * Timing.MS, 1, nowNs);
+        }
+    }
+
     private void steps(int count, int apartMs, int waitMs) {
         for (int i = 0; i < count; i++) {
             nowNs += apartMs * Timing.MS;

@@ -32,11 +32,37 @@ class PanelTest {
         report(100, 200, 300);
         assertThat(panel.sharedNs()).isZero();
 
-        assertThat(panel.onReport(100, true, 300)).isTrue();
-        assertThat(panel.onReport(0, false, 0)).as("the longest-serving member").isFalse();
+        assertThat(panel.onReport(100, true, 300, 0, 0)).isTrue();
+        assertThat(panel.onReport(0, false, 0, 0, 0)).as("the longest-serving member").isFalse();
+    }
+
+    @Test
+    void reportsThatAQueueHasHeldUpShowHowLongItIsByNow() {
+        reportAll(0, 5000, 0);
+
+        reportAll(30, 5070, 0);
+        reportAll(30, 5110, 0);
+
+        assertThat(panel.sharedNs()).isEqualTo(110 * Timing.MS);
+    }
+
+    @Test
+    void reportsThatOnlyTheServerHasHeldUpShowNoQueue() {
+        reportAll(0, 5000, 0);
+
+        reportAll(0, 5200, 0);
+        assertThat(panel.sharedNs()).isZero();
+
+        reportAll(30, 5400, 200);
+        assertThat(panel.sharedNs()).isEqualTo(30 * Timing.MS);
+    }
+
+    private void reportAll(int ms, long transitMs, long lagMs) {
+        IntStream.range(0, 24)
+                .forEach(listener -> panel.onReport(listener, false, ms, transitMs * Timing.MS, lagMs * Timing.MS));
     }
 
     private void report(int from, int to, int ms) {
-        IntStream.range(from, to).forEach(listener -> panel.onReport(listener, false, ms));
+        IntStream.range(from, to).forEach(listener -> panel.onReport(listener, false, ms, 0, 0));
     }
 }
