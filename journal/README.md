@@ -39,6 +39,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Repeating frames against resending them](last-mile-loss.md)
 - [When asking for help is the overload](overload-at-the-last-hop.md)
 - [A full network must empty again](a-full-network.md)
+- [A new address, and a listener that wakes](a-new-address.md)
 - [Faults when the servers are nearly full](faults-near-capacity.md)
 - [A lost neighbour's burst](a-lost-neighbours-burst.md)
 - [Turning nine in ten away must cost almost nothing](a-flood-of-joins.md)

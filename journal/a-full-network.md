@@ -62,3 +62,25 @@ barely heard; sending all six too late is silence.
 At six frames audio is held for 100 ms, which misses the goal of 65 ms and keeps the promise of 250. A server's death then cost the worst listener
 295, 330 and 460 ms on links of 20, 90 and 200 ms (`JamTest`). A network that stays at 60% of need behind a deep queue is still silent for
 6 to 20 s or more before it settles, and a rejoin with only a tenth to spare takes 9 to 13 s. [Sizing](../docs/sizing.md) therefore asks for half as much again.
+
+## News of a queue stands in that queue
+
+With [one controller](roll-call.md#one-controller), `network-overload` failed 7 of 50 seeds. The gaps all came in the first second. The queue grew by 1.1 ms each millisecond, and a report crossed it twice: as audio, and as a ping.
+So the panel said 62 ms when it stood at 340, and what it said rose by only 20 to 40 ms a round. That is hardly faster than on a network with nine tenths of the need, so no rule on the reports' slope can tell the two apart.
+
+The ping's own delay is fresh. The panel now takes how much longer a report took than the member's last calm one, less the server's own lag, if that is more than the report says. Where only the way down is queued, reports are prompt anyway.
+
+| The first 3.5 s, 18 seeds | Worst gap, median and most | Runs over 500 ms |
+|---|---|---|
+| Reports alone | 477, 531 ms | 3 |
+| Their delay, against the last report that did not rise | 492, 590 | 6: a repeated ping moved the base |
+| **Their delay, against the last calm report** | 343, 390 | 0 |
+| The same, shedding one step less at a time | 340, 438 | 0 |
+
+The newcomers had another cause. Two servers do not share a queue fairly: one shed three frames in four for ten seconds, while the other saw calm, stepped down to five frames and let 16 in.
+A server stays full for as long as it has been, which was at most 3 s. After congestion it is now at most 12 s. The price is that newcomers wait that long after a long overload. The unfairness remains.
+
+## One slow server is no jam
+
+A listener whose server was 600 ms slow, and whose standby then died, took the slow audio for a jam and repeated its requests 2 s apart. A server that was slow while another was prompt is now no witness for 3 s.
+We first disbelieved *any* other server after prompt audio, and one rejoin in nine then played 67% after 5 s. With the narrower rule, 18 of 18 played 99% or more.
