@@ -205,7 +205,9 @@ final class RemoteSeat extends Seat {
                 askToMove(false);
             }
         }
-        boolean onPanel = state() == State.SEATED && server.panel.onReport(this, drawnForPanel, ping.strainMs(), nowNs - ping.askedNs(), server.pace.lagNs());
+        boolean onPanel = state() == State.SEATED
+                && server.panel.onReport(
+                        this, drawnForPanel, ping.strainMs(), nowNs - ping.askedNs(), server.pace.lagNs());
         drawnForPanel = false;
         server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
     }

@@ -33,7 +33,9 @@ class PanelTest {
         assertThat(panel.sharedNs()).isZero();
 
         assertThat(panel.onReport(100, true, 300, 0, 0)).isTrue();
-        assertThat(panel.onReport(0, false, 0, 0, 0)).as("the longest-serving member").isFalse();
+        assertThat(panel.onReport(0, false, 0, 0, 0))
+                .as("the longest-serving member")
+                .isFalse();
     }
 
     @Test
