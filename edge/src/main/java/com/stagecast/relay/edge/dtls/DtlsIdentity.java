@@ -1,5 +1,9 @@
 package com.stagecast.relay.edge.dtls;
 
+import org.bouncycastle.crypto.modes.gcm.BasicGCMMultiplier;
+import org.bouncycastle.crypto.modes.GCMBlockCipher;
+import org.bouncycastle.crypto.modes.AEADBlockCipher;
+import org.bouncycastle.crypto.BlockCipher;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.SecureRandom;
@@ -34,10 +38,22 @@ import org.bouncycastle.tls.crypto.impl.bc.BcTlsCrypto;
 public final class DtlsIdentity {
     private static final Duration VALIDITY = Duration.ofDays(3650);
 
-    private final BcTlsCrypto crypto = new BcTlsCrypto(new SecureRandom());
+    private final BcTlsCrypto crypto = new LeanCrypto();
     private final AsymmetricCipherKeyPair keys;
     private final Certificate chain;
     private final byte[] fingerprint;
+
+    /** A session seals two or three records. The library's tables for GCM would be half of its memory, 20 KB. */
+    private static final class LeanCrypto extends BcTlsCrypto {
+        LeanCrypto() {
+            super(new SecureRandom());
+        }
+
+        @Override
+        protected AEADBlockCipher createGCMMode(BlockCipher engine) {
+            return GCMBlockCipher.newInstance(engine, new BasicGCMMultiplier());
+        }
+    }
 
     public DtlsIdentity() {
         ECKeyPairGenerator generator = new ECKeyPairGenerator();
