@@ -557,6 +557,7 @@ components:
       properties:
         room: { $ref: "#/components/schemas/Room" }
         air: { $ref: "#/components/schemas/Air" }
+        bitrate_kbit: { type: integer, description: "kbit/s of its audio in the last few seconds, without headers. Each listener is sent that much." }
         listeners: { type: integer }
         speakers: { type: array, items: { type: string }, description: The first ten of those who are connected. }
 

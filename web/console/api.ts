@@ -48,6 +48,7 @@ export interface Room {
 export interface RoomNow {
   room: Room;
   air: "on_air" | "silent" | "lost" | "none" | "unknown";
+  bitrate_kbit: number;
   listeners: number;
   speakers: string[];
 }

@@ -1,4 +1,5 @@
 import { call, type Overview, path, type RoomNow } from "./api.js";
+import { isOverBitrate, rate } from "./bitrate.js";
 import { ask, find, refreshNow, say } from "./page.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
@@ -16,6 +17,15 @@ function air({ air, listeners, room }: RoomNow): HTMLElement {
     none: toned("faint", room.floor.pending ? "changing hands" : "off"),
     unknown: toned("warn", "unknown"),
   }[air];
+}
+
+function bitrate(now: RoomNow): string | HTMLElement {
+  if (now.air !== "on_air") return "";
+  return isOverBitrate(now) ? toned("warn", rate(now.bitrate_kbit)) : rate(now.bitrate_kbit);
+}
+
+function egress({ air, bitrate_kbit, listeners }: RoomNow, counted: boolean): string {
+  return air === "on_air" ? (counted ? "" : "at least ") + rate(bitrate_kbit * listeners) : "";
 }
 
 /** The grant is the one that was on the page, so that a change made meanwhile by somebody else is not undone unseen. */
@@ -67,6 +77,8 @@ export function showRooms({ rooms, next, silent_cells }: Overview): void {
     ["Floor", ({ room }) => room.floor.speaker || "free"],
     ["Connected speakers", ({ speakers }) => speakers.join(", ")],
     ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],
+    ["Bitrate", bitrate],
+    ["Audio out", (now) => egress(now, silent_cells.length === 0)],
     ["Cells", ({ room }) => room.cells.join(", ") || "any"],
     ["", controls],
   ];

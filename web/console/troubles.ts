@@ -1,4 +1,5 @@
 import type { Cluster, Overview } from "./api.js";
+import { isOverBitrate, USUAL_KBIT } from "./bitrate.js";
 import { isCounted, isStopped, progress } from "./drains.js";
 import { find } from "./page.js";
 import { count, show, toned } from "./table.js";
@@ -72,6 +73,11 @@ function notes(cluster: Cluster, { rooms }: Overview): string[] {
       cluster.cells,
       (cell) => cell.seats > 0 && cell.listeners >= cell.seats,
       (names) => `Full: ${names}.`,
+    ),
+    ...about(
+      rooms.filter((now) => now.listeners > 0 && isOverBitrate(now)).map(({ room }) => room),
+      () => true,
+      (names) => `Far over the ${USUAL_KBIT} kbit/s that a cluster is sized by: ${names}. Lower the encoder's bitrate.`,
     ),
     ...about(
       rooms.map(({ room }) => room),

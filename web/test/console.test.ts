@@ -107,6 +107,25 @@ test("the console says why a listener cannot hear, shows names as text, and drai
   assert.ok(await page.getByLabel("Token").isVisible());
 });
 
+test("the console shows what a room's audio costs, and warns of an encoder that sends far too much", async (t) => {
+  const room = await studio.room();
+  const token = await cluster.token(room, "ana", "speaker");
+  const ffmpeg = studio.ana.sendByWhip(await cluster.url("cell-1-1"), token, "128k");
+  t.after(() => ffmpeg.kill("SIGKILL"));
+  await listen(t, room, "fan", "cell-1-1");
+  await listen(t, room, "friend", "cell-1-1");
+  const page = await logIn(t);
+
+  await onScreen(page, "#troubles", `sized by: ${room}.`);
+  await eventually("twice the bitrate, for two listeners", async () => {
+    const row = await page.locator("#rooms tr", { hasText: room }).innerText();
+    const [bitrate = 0, out = 0] = [...row.matchAll(/(\d+) kbit/g)].map((found) => Number(found[1]));
+    return bitrate > 64 && bitrate < 200 && out === 2 * bitrate ? row : undefined;
+  });
+  ffmpeg.kill("SIGKILL");
+  await cluster.run("room", "end", room);
+});
+
 test("the console shows a dead broker's slot going to the spare", async (t) => {
   const page = await logIn(t);
   await page.locator("#slots").getByText("core-1", { exact: true }).waitFor();

@@ -2,6 +2,7 @@ import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { join } from "node:path";
 
 const FFMPEG = process.env.FFMPEG ?? "ffmpeg";
+const BITRATE = "32k";
 
 /** Loudness is compared in windows of 16 ms, which are six blocks of a browser's audio thread. */
 export const WINDOW_SAMPLES = 768;
@@ -29,20 +30,20 @@ export class Speech {
     return Math.max(...own.map((_, start) => correlation(heard, stretch(start))));
   }
 
-  sendByWhip(url: string, token: string): ChildProcess {
-    return this.#send("-f", "whip", "-authorization", token, `${url}/v1/whip`);
+  sendByWhip(url: string, token: string, bitrate = BITRATE): ChildProcess {
+    return this.#send(bitrate, "-f", "whip", "-authorization", token, `${url}/v1/whip`);
   }
 
   /** Sends plain RTP with this SSRC to one port. */
   sendByRtp(ssrc: number, port: number): ChildProcess {
-    return this.#send("-f", "rtp", "-ssrc", String(ssrc), `rtp://127.0.0.1:${port}?rtcpport=${port}`);
+    return this.#send(BITRATE, "-f", "rtp", "-ssrc", String(ssrc), `rtp://127.0.0.1:${port}?rtcpport=${port}`);
   }
 
-  #send(...output: string[]): ChildProcess {
+  #send(bitrate: string, ...output: string[]): ChildProcess {
     // Read 20 ms at a time, as from a microphone. In bursts, the player would build a deep buffer that hides gaps.
     const live = ["-re", "-readrate_initial_burst", "0.001", "-max_size", "1920"];
     const input = ["-v", "error", ...live, "-stream_loop", "-1", "-i", this.file, "-t", "300"];
-    const encoder = ["-c:a", "libopus", "-ac", "2", "-b:a", "32k"];
+    const encoder = ["-c:a", "libopus", "-ac", "2", "-b:a", bitrate];
     return spawn(FFMPEG, [...input, ...encoder, ...output], { stdio: ["ignore", "ignore", "inherit"] });
   }
 }

@@ -62,8 +62,13 @@ public sealed interface Read<A> extends Request<A> {
      */
     record Overview(List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<String> silentCells) {}
 
-    /** {@code speakers} are the first ten of those who are connected. */
-    record RoomNow(RoomInfo room, Air air, long listeners, List<String> speakers) {}
+    /**
+     * A room at this moment.
+     *
+     * @param bitrateKbit of its audio in the last few seconds, without headers
+     * @param speakers the first ten of those who are connected
+     */
+    record RoomNow(RoomInfo room, Air air, int bitrateKbit, long listeners, List<String> speakers) {}
 
     /** Unless it is {@code current}, this member hears neither of the room's brokers, and it is the last that was known. */
     record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean current) {}

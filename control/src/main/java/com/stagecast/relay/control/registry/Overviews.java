@@ -107,6 +107,7 @@ final class Overviews {
                 .map(room -> new Read.RoomNow(
                         RoomInfo.of(room),
                         rolls.air(room),
+                        rolls.kbitPerS(room),
                         listeners.getOrDefault(room.id(), 0L),
                         speakers.page(room.id(), "", SPEAKERS_SHOWN).stream()
                                 .map(each -> each.getKey().participant())

@@ -41,7 +41,16 @@ final class Rolls {
     private record Run(long completeAtNs, long lastNs) {}
 
     /** They are speaking while either broker says so. */
-    private record Sighting(long untilNs, long speakingUntilNs) {}
+    private record Sighting(long untilNs, long speakingUntilNs, Bitrate bitrate) {}
+
+    /** One broker may admit nothing, so the higher of two reports stands until its own broker's next is due. */
+    private record Bitrate(int kbitPerS, long untilNs) {
+        Bitrate then(int newKbitPerS, long nowNs) {
+            return newKbitPerS < kbitPerS && nowNs < untilNs
+                    ? this
+                    : new Bitrate(newKbitPerS, nowNs + 3 * SpeakerState.ROLL_CALL_NS / 2);
+        }
+    }
 
     Rolls(Env env, Catalog catalog, ConnectedSpeakers recorded) {
         this.env = env;
@@ -70,14 +79,17 @@ final class Rolls {
             }
 
             @Override
-            public void onSpeaker(long room, String participant, boolean silent, int wait) {
+            public void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
                 Speaker speaker = new Speaker(room, participant);
                 boolean fits = sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker);
                 if (fits && catalog.room(room) != null) {
-                    Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0));
+                    Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0, new Bitrate(0, 0)));
                     sightings.put(
                             speaker,
-                            new Sighting(after(nowNs, wait), silent ? old.speakingUntilNs() : after(nowNs, wait)));
+                            new Sighting(
+                                    after(nowNs, wait),
+                                    silent ? old.speakingUntilNs() : after(nowNs, wait),
+                                    old.bitrate().then(kbitPerS, nowNs)));
                 }
             }
         });
@@ -102,6 +114,12 @@ final class Rolls {
             return env.nowNs() < holder.speakingUntilNs() ? Read.Air.ON_AIR : Read.Air.SILENT;
         }
         return oversees(room) ? Read.Air.LOST : Read.Air.UNKNOWN;
+    }
+
+    /** Of a room that is on air, and otherwise 0. */
+    int kbitPerS(Room room) {
+        Sighting holder = sightings.get(new Speaker(room.id(), room.floor().speaker()));
+        return holder != null && air(room) == Read.Air.ON_AIR ? holder.bitrate().kbitPerS() : 0;
     }
 
     /** Forgets who has gone. The leader also proposes what the records have yet to show. */

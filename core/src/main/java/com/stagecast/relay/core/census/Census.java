@@ -31,7 +31,8 @@ public final class Census {
 
         void onNode(String name);
 
-        void onSpeaker(long room, String participant, boolean silent, int wait);
+        /** The bitrate is that of the audio which was admitted in the last few seconds. */
+        void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait);
     }
 
     public Census(List<Link> to, int longestWait) {
@@ -43,8 +44,14 @@ public final class Census {
         add(line.clear().u8(1).text(name));
     }
 
-    public void speaker(long room, String participant, boolean silent, int wait) {
-        add(line.clear().u8(2).varint(room).text(participant).bool(silent).varint(wait));
+    public void speaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
+        add(line.clear()
+                .u8(2)
+                .varint(room)
+                .text(participant)
+                .bool(silent)
+                .varint(kbitPerS)
+                .varint(wait));
     }
 
     /** Sends the rest, even if that is nobody. */
@@ -58,7 +65,7 @@ public final class Census {
         while (in.remaining() > 0) {
             switch (in.u8()) {
                 case 1 -> hearer.onNode(in.text());
-                case 2 -> hearer.onSpeaker(in.varint(), in.text(), in.bool(), in.count());
+                case 2 -> hearer.onSpeaker(in.varint(), in.text(), in.bool(), in.count(), in.count());
                 default -> throw new MalformedException("unknown line in a census");
             }
         }

@@ -43,7 +43,7 @@ final class CensusTaker {
             }
 
             @Override
-            public void onSpeaker(long room, String participant, boolean silent, int wait) {
+            public void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
                 throw new MalformedException("a bridge has no speakers");
             }
         });
@@ -58,6 +58,7 @@ final class CensusTaker {
             // A muted encoder's frames are far enough apart for its edge to pass for idle between them.
             boolean spoke = microphone.highest() != microphone.highestAtRoll;
             microphone.highestAtRoll = microphone.highest();
+            int kbitPerS = microphone.weigh();
             boolean attended = microphone.isAttended(nowNs);
             microphone.silentRolls = spoke || !holds ? 0 : microphone.silentRolls + 1;
             microphone.rollsToWait--;
@@ -71,7 +72,7 @@ final class CensusTaker {
             if (holds || microphone.rollsToWait <= 0) {
                 microphone.rollsToWait = holds ? 1 : longestWait;
                 boolean silent = microphone.silentRolls * SpeakerState.ROLL_CALL_NS >= Census.SILENT_AFTER_NS;
-                roll.speaker(microphone.room, microphone.speaker, silent, microphone.rollsToWait);
+                roll.speaker(microphone.room, microphone.speaker, silent, kbitPerS, microphone.rollsToWait);
             }
         });
         roll.finish();

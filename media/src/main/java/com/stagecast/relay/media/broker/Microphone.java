@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -36,6 +37,8 @@ final class Microphone {
     private final ReplayWindow admitted = new ReplayWindow();
     private long source;
     private long base;
+    private long bytesSinceRoll;
+    private double kbitPerS;
 
     Microphone(long room, String speaker) {
         this.room = room;
@@ -91,5 +94,13 @@ final class Microphone {
 
     void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
+        bytesSinceRoll += frame.payloadBytes();
+    }
+
+    /** Call it at each roll. Returns the bitrate, smoothed over a few of them. */
+    int weigh() {
+        kbitPerS += (8.0 * bytesSinceRoll * Timing.MS / SpeakerState.ROLL_CALL_NS - kbitPerS) / 4;
+        bytesSinceRoll = 0;
+        return (int) Math.round(kbitPerS);
     }
 }

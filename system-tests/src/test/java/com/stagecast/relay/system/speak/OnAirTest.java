@@ -59,6 +59,19 @@ class OnAirTest {
     }
 
     @Test
+    void givesTheBitrateThatReallyComesWhileTheRoomIsOnAir() {
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(10 * SECOND);
+        assertThat(overview().rooms().getFirst().bitrateKbit())
+                .as("80 bytes, 50 times a second")
+                .isBetween(31, 33);
+
+        ann.device.kill();
+        stage.run(3 * SECOND);
+        assertThat(overview().rooms().getFirst().bitrateKbit()).isZero();
+    }
+
+    @Test
     void listsThoseWhoWaitForTheFloorAndLosesNobodyToAHandOff() {
         stage.ann(SpeakerOptions.DEFAULT);
         waiting("ben");
