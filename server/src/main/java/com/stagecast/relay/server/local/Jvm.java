@@ -3,6 +3,7 @@ package com.stagecast.relay.server.local;
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,6 +87,7 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ALWAYS);
         command.addAll(cacheOptions());
+        command.addAll(compilerOptions());
         command.addAll(options);
         command.add(main.getName());
         command.addAll(List.of(arguments));
@@ -104,6 +106,14 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
         ProcessBuilder builder = new ProcessBuilder(command(arguments));
         builder.environment().put("CLASSPATH", String.join(File.pathSeparator, classPath()));
         return builder;
+    }
+
+    /** The file lies beside the jars, and says what it is for. Classes that are run from a build's folders do without. */
+    private List<String> compilerOptions() {
+        Path file = Path.of(classPath().getFirst()).resolveSibling("compiler.txt");
+        return kind.equals(LOADED.kind) && Files.isReadable(file)
+                ? List.of("-XX:CompileCommandFile=" + file)
+                : List.of();
     }
 
     static List<String> classPath() {
