@@ -2,16 +2,12 @@
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { createServer, get, type IncomingHttpHeaders } from "node:http";
-import { type AddressInfo, connect, type Socket } from "node:net";
+import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
-import { setTimeout as sleep } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
 import { type Api, roomPath } from "./api.js";
 import { until } from "./cluster.js";
 import type { Action } from "./faults.js";
-
-const PORT_CONNECTIONS = 10_000;
-/** Few enough to keep this process from stalling, and the kernel's queue from overflowing. */
-const CONNECTIONS_AT_ONCE = 50;
 
 interface EventPage {
   events: { id: number }[];
@@ -80,15 +76,8 @@ export const followEvents: Action = async ({ api, show }) => {
 /** One address opens more idle connections than the node's metrics port holds. Another must still get in. */
 export const fillPort: Action = async ({ cluster, show }, [node = ""]) => {
   const address = { host: "127.0.0.1", port: cluster.port(node) + 1 };
-  const hog: Socket[] = [];
-  let turnedAway = 0;
-  while (hog.length < PORT_CONNECTIONS + CONNECTIONS_AT_ONCE) {
-    const more = Array.from({ length: CONNECTIONS_AT_ONCE }, () => connect({ ...address, localAddress: "127.0.0.2" }));
-    hog.push(...more.map((socket) => socket.on("error", () => {}).on("close", () => turnedAway++)));
-    await Promise.allSettled(more.map((socket) => once(socket, "connect")));
-    await sleep(20);
-  }
-  await until("the port to be full", () => turnedAway > 0, 10_000);
+  const hog = new Worker(new URL("./hog.js", import.meta.url), { workerData: address });
+  await once(hog, "message");
   const status = await new Promise((resolve) => {
     get({ ...address, path: "/livez", agent: false }, (response) => resolve(response.resume().statusCode)).on(
       "error",
@@ -96,8 +85,5 @@ export const fillPort: Action = async ({ cluster, show }, [node = ""]) => {
     );
   });
   show.expect("a newcomer at a full port", status, 200);
-  while (hog.length > 0) {
-    for (const socket of hog.splice(0, CONNECTIONS_AT_ONCE)) socket.destroy();
-    await sleep(5);
-  }
+  await hog.terminate();
 };

@@ -161,6 +161,21 @@ const killInHandOff: Action = async (stage, nodes) => {
   await Promise.all([stage.handOff(), sleep(stage.random.between(0, 400)).then(() => kill(stage, nodes))]);
 };
 
+/** The SDK's server first. The other then is either its new server or its new standby. */
+const twoVoices: Target = async (stage) => {
+  const [first = ""] = await voice(stage);
+  return [first, stage.random.pick(stage.cluster.named("voice", "cell-1").filter((name) => name !== first))];
+};
+
+/** A second apart, each is a single loss. */
+const killInTurn: Action = async (stage, [first = "", second = ""]) => {
+  await stage.cluster.kill([first]);
+  await sleep(stage.random.between(1000, 1500));
+  await stage.cluster.kill([second]);
+  await sleep(1000);
+  await stage.cluster.start([first, second]);
+};
+
 const PLANS: Plan[] = [
   { name: "kill a broker", target: broker, action: kill },
   { name: "pause a broker", target: broker, action: pause },
@@ -168,6 +183,7 @@ const PLANS: Plan[] = [
   { name: "kill a bridge", target: bridge, action: kill },
   { name: "pause a bridge over a hand-off", target: bridge, action: pauseOverHandOff },
   { name: "kill a voice server", target: voice, action: kill },
+  { name: "kill two voice servers, a second apart", target: twoVoices, action: killInTurn },
   { name: "pause a voice server", target: voice, action: pause },
   { name: "pause a voice server over a hand-off", target: voice, action: pauseOverHandOff },
   { name: "kill a voice server and its bridge", target: voiceAndBridge, action: kill },

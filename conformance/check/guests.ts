@@ -8,7 +8,6 @@ import { type Address, EMPTY, Type } from "../client/wire.js";
 import { roomPath } from "./api.js";
 import { until } from "./cluster.js";
 import { type Action, CELLS, type Stage } from "./faults.js";
-import { played } from "./record.js";
 import type { Access } from "./show.js";
 
 const LEEWAY_S = 60;
@@ -21,7 +20,11 @@ export async function guest(stage: Stage, cell: string, access?: Access, name = 
   const hearing = await show.addListener(name, "visitor", cell, access);
   const listener = show.listeners.get(hearing.name);
   if (!listener) throw new Error(`${hearing.name} is gone`);
-  await until(`${hearing.name} to hear or be refused`, () => played(hearing).length > 0 || listener.ended, JOIN_MS);
+  await until(
+    `${hearing.name} to hear or be refused`,
+    () => show.tape(hearing).firstPlayedMs || listener.ended,
+    JOIN_MS,
+  );
   return { hearing, listener };
 }
 

@@ -74,6 +74,7 @@ for (const seed of seeds) {
   const dir = await mkdtemp(join(tmpdir(), `stagecast-check-${seed}-`));
   console.log(`Seed ${seed}; the cluster's files, its logs and the record are in ${dir}`);
   const record = await run(seed, script, dir, firstPort, network);
+  console.log("The show is over. Judging it takes up to a minute.");
   await writeFile(join(dir, "record.json"), JSON.stringify(record));
   const report = new Report(record);
   console.log(report.toString());

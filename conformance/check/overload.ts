@@ -7,7 +7,7 @@ import { Role, Session } from "../client/session.js";
 import { EMPTY } from "../client/wire.js";
 import { type Action, CELLS, kill, type Plan, type Script, type Stage, seatedThere, voice } from "./faults.js";
 import { expectGuest, guestName } from "./guests.js";
-import { groupBy, type Hearing, type Knock, played, stayers } from "./record.js";
+import { groupBy, type Hearing, type Knock, stayers } from "./record.js";
 
 /** Few, so that this one process can fill them all and still read every frame in time. */
 const SEATS = 12;
@@ -103,7 +103,7 @@ const newcomers = (stage: Stage) =>
   withCrowd(stage, SEATS, ["cell-1"], async (crowd) => {
     await sleep(CAP_MS);
     const unserved = crowd.filter((hearing) => {
-      const heardMs = played(hearing)[0]?.atMs ?? nowMs();
+      const heardMs = stage.show.tape(hearing).firstPlayedMs ?? nowMs();
       return heardMs - (hearing.joins[0]?.atMs ?? heardMs) > 1000;
     });
     stage.show.expect(

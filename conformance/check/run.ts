@@ -6,7 +6,7 @@ import { Cluster, until } from "./cluster.js";
 import { CELLS, controlNodes, NODES, type Script, type Stage, slotHolders, takeImages } from "./faults.js";
 import type { Namespaces } from "./namespaces.js";
 import { Random } from "./random.js";
-import { played, type Record, type RoomEvent, type Roster, stayers } from "./record.js";
+import { type Record, type RoomEvent, type Roster, stayers } from "./record.js";
 import { Show } from "./show.js";
 
 const ROOM = "Finale été/決勝 100%";
@@ -91,7 +91,9 @@ class Run {
       for (let n = 0; n < (this.script.residents ?? RESIDENTS) / CELLS.length; n++)
         await this.show.addListener(`fan-${cell}-${n}`, "resident", cell);
     }
-    await until("everybody to hear", () => this.show.record.listeners.every((listener) => played(listener).length > 0));
+    await until("everybody to hear", () =>
+      this.show.record.listeners.every((each) => this.show.tape(each).firstPlayedMs),
+    );
   }
 
   private async repeat(name: string, pauseMs: number, chore: (random: Random) => unknown): Promise<void> {
@@ -200,9 +202,7 @@ class Run {
   }
 
   private everybodyHears(): boolean {
-    return stayers(this.show.record).every(
-      ({ arrivals }) => nowMs() - (arrivals.findLast(({ verdict }) => verdict === "play")?.atMs ?? 0) < 200,
-    );
+    return stayers(this.show.record).every((each) => nowMs() - (this.show.tape(each).lastPlayedMs ?? 0) < 200);
   }
 
   private async audit(): Promise<void> {

@@ -9,6 +9,7 @@ import type { Api } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import { oggReader } from "./ogg.js";
 import type { Hearing, Record, Sent } from "./record.js";
+import { Tape } from "./tape.js";
 
 const FRAME_MS = 20;
 const STALL_MS = 20;
@@ -24,17 +25,11 @@ export type Access = Partial<Pick<ListenerOptions, "relay" | "token">>;
 export class Show {
   readonly record: Record;
   readonly listeners = new Map<string, Listener>();
+  private readonly tapes = new Map<Hearing, Tape>();
   private readonly speakers = new Map<string, Speaker>();
   private readonly sentByPayload = new Map<string, Sent>();
   private readonly ticker = setInterval(() => this.tick(), 4);
   private readonly firstKey: Buffer;
-  private noteSeats(atMs: number): void {
-    for (const { name, seats } of this.record.listeners) {
-      const server = this.listeners.get(name)?.server ?? "";
-      if (server !== (seats.at(-1)?.server ?? "")) seats.push({ atMs, server });
-    }
-  }
-
   private tickedMs = nowMs();
   private slot = 0;
 
@@ -69,6 +64,7 @@ export class Show {
   async addListener(name: string, kind: Hearing["kind"], cell: string, access: Access = {}): Promise<Hearing> {
     const { relay = this.cluster.relay, token = await this.cluster.token(name, "listener", this.room) } = access;
     const hearing = this.hearing(name, kind);
+    const tape = this.tape(hearing);
     const listener = new Listener({
       relay,
       room: this.room,
@@ -80,7 +76,7 @@ export class Show {
         hearing.joins.push({ atMs: nowMs(), cell: receipt.server.cell, generation: receipt.generation }),
       onFrame: (frame, verdict, atMs) => {
         const { grant, sequence, brokerEpoch } = frame;
-        hearing.arrivals.push({
+        tape.add({
           atMs,
           grant,
           sequence,
@@ -105,6 +101,7 @@ export class Show {
   /** The product's own SDK. Its packets are known by their bytes; those of other lengths are headers and silence. */
   addSdkListener(name: string, cell: string): void {
     const hearing = this.hearing(name, "sdk");
+    const tape = this.tape(hearing);
     const child = this.cluster.spawn(
       name,
       ["listen", "--room", this.room, "--sub", name, "--cell", cell, "--out", "-"],
@@ -113,7 +110,7 @@ export class Show {
     const onPacket = (packet: Buffer) => {
       if (packet.length !== PAYLOAD_BYTES || nowMs() > hearing.endMs) return;
       const { grant = 0, sequence = 0, checksum = 0 } = this.sentByPayload.get(packet.toString("latin1")) ?? {};
-      hearing.arrivals.push({ atMs: nowMs(), grant, sequence, checksum, lane: 0, brokerEpoch: 0, verdict: "play" });
+      tape.add({ atMs: nowMs(), grant, sequence, checksum, lane: 0, brokerEpoch: 0, verdict: "play" });
     };
     child.stdout?.on("data", oggReader(onPacket));
     child.on("exit", (status) => {
@@ -125,16 +122,31 @@ export class Show {
     this.record.findings.push({ atMs: nowMs(), what, got, documented });
   }
 
+  tape(hearing: Hearing): Tape {
+    const tape = this.tapes.get(hearing) ?? new Tape();
+    this.tapes.set(hearing, tape);
+    return tape;
+  }
+
+  /** Only now does the record get its arrivals. */
   close(): void {
     clearInterval(this.ticker);
     for (const speaker of this.speakers.values()) speaker.close();
     for (const hearing of this.record.listeners) if (hearing.endMs > nowMs()) this.removeListener(hearing, true);
+    for (const [hearing, tape] of this.tapes) hearing.arrivals = tape.arrivals();
   }
 
   private hearing(name: string, kind: Hearing["kind"]): Hearing {
     const hearing = { name, kind, startMs: nowMs(), endMs: Number.MAX_VALUE, joins: [], seats: [], arrivals: [] };
     this.record.listeners.push(hearing);
     return hearing;
+  }
+
+  private noteSeats(atMs: number): void {
+    for (const { name, seats } of this.record.listeners) {
+      const server = this.listeners.get(name)?.server ?? "";
+      if (server !== (seats.at(-1)?.server ?? "")) seats.push({ atMs, server });
+    }
   }
 
   private tick(): void {

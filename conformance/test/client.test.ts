@@ -6,7 +6,6 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Api } from "../check/api.js";
 import { Cluster, until } from "../check/cluster.js";
-import { played } from "../check/record.js";
 import { Report } from "../check/report.js";
 import { Show } from "../check/show.js";
 import { freePorts, NODES } from "./small-cluster.js";
@@ -26,7 +25,11 @@ test("a listener joins, hears the room, and comes through a hand-off and its ser
   const hearing = await show.addListener("fan", "resident", "cell-1");
   const fan = show.listeners.get("fan");
   const hearsMoreOf = (speaker: string, grant: number | undefined) => {
-    const count = () => played(hearing).filter((frame) => frame.grant === grant).length;
+    const count = () =>
+      show
+        .tape(hearing)
+        .arrivals()
+        .filter((frame) => frame.verdict === "play" && frame.grant === grant).length;
     const before = count();
     return until(`${speaker} to be heard`, () => count() >= before + 25);
   };
@@ -45,6 +48,8 @@ test("a listener joins, hears the room, and comes through a hand-off and its ser
   await until("another server", () => fan?.server && fan.server !== dead);
   await hearsMoreOf("bo", second);
 
+  show.close();
+  assert.ok(hearing.arrivals.length >= 75);
   const untimed = ["order", "bytes", "floor", "speaker fence", "durable"];
   assert.deepEqual(
     new Report(show.record).violations.filter(({ promise }) => untimed.includes(promise)),
