@@ -95,7 +95,7 @@ public abstract class Loop implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        if (sleeping.compareAndSet(true, false)) {
+        if (wakesForTasks() && sleeping.compareAndSet(true, false)) {
             waiter.wake();
         }
     }
@@ -138,6 +138,11 @@ public abstract class Loop implements AutoCloseable {
     /** Has one more descriptor wake the thread, for good. Call it on that thread. */
     protected final void watch(int fd) {
         waiter.watch(fd);
+    }
+
+    /** A loop that never sleeps for long may leave other threads' tasks for its next turn. Any thread calls it. */
+    protected boolean wakesForTasks() {
+        return true;
     }
 
     /** Shows that a long turn is getting on. */

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 
 /** Gives a benchmark of one voice server its process, its network and its cluster. */
 public final class Bench {
+    static final Jvm LOAD = Jvm.LOADED.with("-Xmx3g", "-XX:SoftMaxHeapSize=2g");
+
     private Bench() {}
 
     /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
@@ -23,11 +25,7 @@ public final class Bench {
     }
 
     private static int run(Trial trial, boolean starts) throws IOException {
-        Jvm jvm = Jvm.LOADED
-                .with("-Xmx3g", "-XX:SoftMaxHeapSize=2g")
-                .running(Bench.class)
-                .under(trial.loadCpus().pin())
-                .owned();
+        Jvm jvm = LOAD.running(Bench.class).under(trial.loadCpus().pin()).owned();
         if (trial.veth()) {
             jvm = jvm.under(Network.enterFresh());
         }

@@ -40,6 +40,11 @@ final class Crowd implements AutoCloseable {
     interface Entrance extends AutoCloseable {
         void listen(int number, int room, Swarm swarm, Ear ear);
 
+        /** The furthest that a thread of its own has fallen behind since the last call. */
+        default long takeLagNs() {
+            return 0;
+        }
+
         @Override
         default void close() {}
     }
@@ -90,6 +95,7 @@ final class Crowd implements AutoCloseable {
     }
 
     void count(long fromNs, long untilNs) {
+        entrance.takeLagNs();
         each(section -> {
             section.tally().fromNs = fromNs;
             section.tally().untilNs = untilNs;
@@ -102,7 +108,7 @@ final class Crowd implements AutoCloseable {
         long fewest = Long.MAX_VALUE;
         long played = 0;
         long wrong = 0;
-        long lagNs = 0;
+        long lagNs = entrance.takeLagNs();
         for (Heard part : each(Crowd::heard)) {
             all.add(part.latencyUs());
             fewest = Math.min(fewest, part.fewest());

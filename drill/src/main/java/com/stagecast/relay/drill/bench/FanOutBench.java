@@ -44,7 +44,11 @@ final class FanOutBench {
             if (trial.memory()) {
                 return measureMemory(crowd);
             }
+            Process bystanders = trial.hasBystanders() ? testbed.startBystanders() : null;
             crowd.join(trial.allListeners(), trial.rooms(), SEATED_PER_SECOND);
+            if (bystanders != null && bystanders.inputReader().readLine() == null) {
+                throw new IOException("the process of the other server's listeners failed");
+            }
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             testbed.scrape(Testbed.SERVER);

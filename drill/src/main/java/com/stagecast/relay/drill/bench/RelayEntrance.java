@@ -44,13 +44,19 @@ final class RelayEntrance implements Crowd.Entrance {
                 return;
             }
             List<Node> servers = testbed.servers();
-            var setting = new WebListener.Setting(
-                    web, () -> servers, () -> servers.get(number % servers.size()), 0, () -> {});
+            List<Node> called = testbed.called();
+            var setting =
+                    new WebListener.Setting(web, () -> servers, () -> called.get(number % called.size()), 0, () -> {});
             client.start(
                     testbed.client() == Trial.Client.WHEP
                             ? new WhepListener(client, setting, token, ear)
                             : new SocketListener(client, setting, token, ear));
         });
+    }
+
+    @Override
+    public long takeLagNs() {
+        return web == null ? 0 : web.takeLagNs();
     }
 
     @Override

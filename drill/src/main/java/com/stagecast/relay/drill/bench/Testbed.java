@@ -77,7 +77,7 @@ final class Testbed implements AutoCloseable {
             }
         }
         nodes.awaitReady(READY_WITHIN);
-        String admin = mint("bench", "", Claims.Access.ADMIN);
+        String admin = mint(minter, "bench", "", Claims.Access.ADMIN);
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
             IntStream.range(0, trial.rooms())
                     .parallel()
@@ -111,12 +111,20 @@ final class Testbed implements AutoCloseable {
     }
 
     WebStack web() throws IOException {
-        return new WebStack(
-                dir.authorityFile(), NodeConfig::of, trial.loadCpus().count(), true);
+        return new WebStack(dir.authorityFile(), NodeConfig::of, trial.listenerThreads(), true);
     }
 
     List<Node> servers() {
         return file.nodes(Role.VOICE).stream().map(NodeConfig::node).toList();
+    }
+
+    /** Those that this process's listeners call. */
+    List<Node> called() {
+        return trial.hasBystanders() ? servers().subList(0, 1) : servers();
+    }
+
+    Process startBystanders() throws IOException {
+        return Bystanders.start(dir, trial);
     }
 
     Relay relay() {
@@ -124,7 +132,11 @@ final class Testbed implements AutoCloseable {
     }
 
     String token(String participant, int room, Claims.Access access) {
-        return mint(participant, roomName(room), access);
+        return token(minter, participant, room, access);
+    }
+
+    static String token(Minter minter, String participant, int room, Claims.Access access) {
+        return mint(minter, participant, roomName(room), access);
     }
 
     long cpuNs(String node) {
@@ -145,7 +157,7 @@ final class Testbed implements AutoCloseable {
         folder.close();
     }
 
-    private String mint(String participant, String room, Claims.Access access) {
+    private static String mint(Minter minter, String participant, String room, Claims.Access access) {
         return minter.mint(FreshClaims.of(participant, room, access, Duration.ofDays(1)));
     }
 
@@ -172,7 +184,7 @@ final class Testbed implements AutoCloseable {
             layout.add("other-voice", ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
         // The other server only supplies standbys, and bundles so as to leave the load's cores to the listeners.
-        VoiceTuning cheapest = new VoiceTuning(3, VoiceTuning.AUTO, "");
+        VoiceTuning cheapest = new VoiceTuning(trial.hasBystanders() ? 6 : 3, VoiceTuning.AUTO, "");
         return new ClusterFile(layout.nodes().stream()
                 .map(node -> NodeConfig.of(node).with(node.name().equals(SERVER) ? trial.tuning() : cheapest))
                 .toList());

@@ -67,8 +67,14 @@ public record Trial(
         WEBSOCKET
     }
 
+    /** Whether the other server's listeners are {@link Bystanders}. */
+    boolean hasBystanders() {
+        return standbys && client == Client.WEBSOCKET && !memory;
+    }
+
+    /** Those of this process. */
     int allListeners() {
-        return standbys ? 2 * listeners : listeners;
+        return standbys && !hasBystanders() ? 2 * listeners : listeners;
     }
 
     int listenerThreads() {

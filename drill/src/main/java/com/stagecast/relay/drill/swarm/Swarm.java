@@ -188,6 +188,12 @@ public final class Swarm extends Loop {
         return chores.isEmpty() ? timers.nextDueNs() : endNs;
     }
 
+    /** Or each read of a WebSocket would cost two switches of thread. */
+    @Override
+    protected boolean wakesForTasks() {
+        return false;
+    }
+
     private void runChores() {
         long untilNs = nowNs() + CHORES_FOR_NS;
         while (!chores.isEmpty() && nowNs() < untilNs) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.web;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.server.config.NodeConfig;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -17,6 +18,8 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.IntSupplier;
@@ -43,7 +46,7 @@ public final class WebStack implements AutoCloseable {
     final HttpClient http;
 
     private final Function<Node, NodeConfig> configs;
-    private final JdkSslContext tls;
+    private final SslContext tls;
     private final EventLoopGroup sockets;
     private final AtomicLong lagNs = new AtomicLong();
 
@@ -57,13 +60,15 @@ public final class WebStack implements AutoCloseable {
      */
     public WebStack(Path authority, Function<Node, NodeConfig> configs, int threads, boolean polls) throws IOException {
         this.configs = configs;
-        tls = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(authority.toFile())
+        SslContextBuilder trusting = SslContextBuilder.forClient().trustManager(authority.toFile());
+        JdkSslContext forRequests =
+                (JdkSslContext) trusting.sslProvider(SslProvider.JDK).build();
+        // As in a browser. The JDK's handshakes would take the cores that the listeners need.
+        tls = trusting.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .build();
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
-                .sslContext(tls.context())
+                .sslContext(forRequests.context())
                 .build();
         sockets = new MultiThreadIoEventLoopGroup(
                 threads,
@@ -72,6 +77,7 @@ public final class WebStack implements AutoCloseable {
                         ? NioIoHandler.newFactory(SelectorProvider.provider(), () -> WebStack::pollOrNap)
                         : NioIoHandler.newFactory());
         handshakes = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("handshakes", true));
+        sockets.forEach(thread -> thread.execute(Priority.MIXED::take)); // as a node's have, on the same host
         sockets.forEach(this::probe);
     }
 

@@ -28,14 +28,4 @@ final class Backlog {
         channel.writeAndFlush(message, channel.voidPromise());
         return true;
     }
-
-    /** The same, but the message shares its TLS record and system call with whatever is sent next. */
-    @SuppressWarnings("FutureReturnValueIgnored") // as above
-    static void offerWithNext(Channel channel, WebSocketFrame message) {
-        if (channel.isWritable()) {
-            channel.write(message, channel.voidPromise());
-        } else {
-            message.release();
-        }
-    }
 }

@@ -2,7 +2,6 @@ package com.stagecast.relay.edge.socket;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
@@ -18,6 +17,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +34,9 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     private static final long RENEW_AGAIN_NS = 2 * Timing.SECOND;
 
-    private final Sockets sockets;
     private final Opener opener;
     private volatile @Nullable Channel channel;
-    private volatile @Nullable Question question;
+    private volatile Statuses.@Nullable Question question;
     private volatile boolean standsBy;
     private boolean introduced;
     private int seconds;
@@ -52,12 +51,8 @@ final class BrowserSocket extends SocketHandler implements Client {
         void open(String credential, Channel channel, Client client);
     }
 
-    /** The client's last reading of its own clock, and ours when that arrived. */
-    private record Question(String asked, long heardNs) {}
-
     BrowserSocket(Sockets sockets, Opener opener) {
-        super(sockets.httpCounters);
-        this.sockets = sockets;
+        super(sockets);
         this.opener = opener;
     }
 
@@ -101,7 +96,7 @@ final class BrowserSocket extends SocketHandler implements Client {
             });
         } else if (text.length() <= MAX_QUESTION_CHARS) {
             boolean first = question == null;
-            question = new Question(text, sockets.env.nowNs());
+            question = new Statuses.Question(text, sockets.env.nowNs());
             if (first) {
                 sockets.env.post(this::onChanged);
             }
@@ -109,9 +104,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     }
 
     @Override
-    void onSecond() {
+    void onSecond(Consumer<Runnable> errands) {
         if (!standsBy || ++seconds % STANDBY_STATUS_EVERY_S == 0) {
-            sockets.env.post(() -> report(false));
+            errands.accept(() -> report(false));
         }
     }
 
@@ -142,7 +137,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     }
 
     private void report(boolean isUrgent) {
-        Question last = question;
+        Statuses.Question last = question;
         if (session == null || last == null || gone) {
             return;
         }
@@ -150,39 +145,15 @@ final class BrowserSocket extends SocketHandler implements Client {
             renewAtNs = sockets.env.nowNs() + RENEW_AGAIN_NS;
             session.renew(this::onRenewed);
         }
-        Session.Status status = session.status();
-        Room room = sockets.voice.mesh().catalog().room(status.room());
-        TextWebSocketFrame report = text(message("status")
-                .put("asked", last.asked())
-                .put("heardMs", last.heardNs() / 1e6)
-                .put("sentMs", sockets.env.nowNs() / 1e6)
-                .put("server", sockets.self.name())
-                .put("room", room == null ? "" : room.name())
-                .put("participant", status.participant())
-                .put(
-                        "speaker",
-                        room == null || room.floor().pending()
-                                ? ""
-                                : room.floor().speaker())
-                .put(
-                        "speakerState",
-                        sockets.voice.local().speaker(status.room()).name().toLowerCase(Locale.ROOT))
-                .put("ageMs", status.ageNs() / 1e6)
-                .put("standby", status.hasStandby())
-                .put("move", status.mustMove())
-                .put(
-                        "grant",
-                        room == null || room.floor().pending()
-                                ? 0
-                                : room.floor().grant())
-                .put("yielding", status.yielding())
-                .put("onAir", status.onAir()));
+        String report = Statuses.write(sockets, session.status(), last);
         SocketListener listener = session instanceof SocketListener each ? each : null;
         standsBy = listener != null && listener.standsBy();
-        if (listener == null || standsBy || isUrgent) {
-            Backlog.offer(channel(), report);
-        } else {
-            Backlog.offerWithNext(channel(), report); // audio or a beacon follows soon
+        boolean waits = listener != null && !standsBy && !isUrgent; // audio or a beacon follows soon
+        if (listener != null) {
+            listener.enclose(waits ? Framing.text(report) : null);
+        }
+        if (!waits) {
+            Backlog.offer(channel(), new TextWebSocketFrame(report));
         }
         if (listener != null) {
             listener.tend();

@@ -2,9 +2,9 @@ package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +16,6 @@ import java.util.Map;
 final class Reel {
     static final int HEADER_BYTES = 28;
 
-    private static final int FINAL_BINARY = 0x82;
-    private static final int TWO_BYTE_LENGTH = 126;
-
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Long, Bundle> bundles = new HashMap<>();
     private long start;
@@ -26,10 +23,11 @@ final class Reel {
     private record Entry(Frame frame, long addedNs) {}
 
     /** Some messages back to back, which may be sent until the first of them expires. */
-    record Bundle(ByteBuf bytes, int frames, long expiresNs) {}
+    @SuppressWarnings("ArrayRecordComponent") // it is never compared
+    record Bundle(byte[] bytes, int frames, long expiresNs) {}
 
     void add(Frame frame, long nowNs) {
-        release();
+        bundles.clear();
         while (!entries.isEmpty() && entries.getFirst().frame().isTooOld(nowNs)) {
             entries.removeFirst();
             start++;
@@ -50,28 +48,22 @@ final class Reel {
         return start + at;
     }
 
-    /** The frames from an index on that have not expired. The bytes are lent until the next call. */
+    /** The frames from an index on that have not expired. */
     Bundle from(long index, long nowNs) {
         long first = Math.max(index, start);
         Bundle bundle = bundles.get(first);
         if (bundle == null || nowNs >= bundle.expiresNs()) {
-            if (bundle != null) {
-                bundle.bytes().release();
-            }
             bundle = pack(entries.subList((int) (first - start), entries.size()), nowNs);
             bundles.put(first, bundle);
         }
         return bundle;
     }
 
-    /** Frees the bundles. */
-    void release() {
-        bundles.values().forEach(bundle -> bundle.bytes().release());
-        bundles.clear();
-    }
-
     private static Bundle pack(List<Entry> wanted, long nowNs) {
-        ByteBuf out = ByteBufAllocator.DEFAULT.directBuffer();
+        ByteBuffer out = ByteBuffer.allocate(wanted.stream()
+                .mapToInt(entry ->
+                        Framing.MOST_HEADER_BYTES + HEADER_BYTES + entry.frame().payload().length)
+                .sum());
         long expiresNs = Long.MAX_VALUE;
         int frames = 0;
         for (Entry entry : wanted) {
@@ -81,18 +73,14 @@ final class Reel {
                 frames++;
             }
         }
-        return new Bundle(out, frames, expiresNs);
+        return new Bundle(Arrays.copyOf(out.array(), out.position()), frames, expiresNs);
     }
 
-    private static void write(Frame frame, ByteBuf out) {
-        int length = HEADER_BYTES + frame.payload().length;
-        out.writeByte(FINAL_BINARY).writeByte(Math.min(length, TWO_BYTE_LENGTH));
-        if (length >= TWO_BYTE_LENGTH) {
-            out.writeShort(length);
-        }
+    private static void write(Frame frame, ByteBuffer out) {
+        Framing.startBinary(HEADER_BYTES + frame.payload().length, out);
         // A browser knows only the rule of 400 ms, so a frame that was cut short is dated that much earlier.
         long datedNs = frame.expiresNs() - Timing.MAX_AGE_NS;
-        out.writeLong(frame.grant()).writeLong(frame.sequence()).writeLong(datedNs / 1000);
-        out.writeInt(frame.durationUs()).writeBytes(frame.payload());
+        out.putLong(frame.grant()).putLong(frame.sequence()).putLong(datedNs / 1000);
+        out.putInt(frame.durationUs()).put(frame.payload());
     }
 }

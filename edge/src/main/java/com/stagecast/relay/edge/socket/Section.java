@@ -1,19 +1,20 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.host.http.Shortcut;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Time runs in slots of 20 ms, which speech advances, or a timer in its absence. Each socket is written to once in a
  * cycle of slots, with all that it is owed in one TLS record and one system call. Sockets take turns, so the load is even.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // a failed write reaches the pipeline, which closes the channel
+@SuppressWarnings("FutureReturnValueIgnored") // the timer ends by itself
 final class Section {
     private static final long SLOT_NS = 20 * Timing.MS;
 
@@ -32,7 +33,9 @@ final class Section {
     /** A client asks its standby after 300 ms without a word, so a pause in speech must not look like that. */
     private static final long BEACON_AFTER_NS = 160 * Timing.MS;
 
-    private static final String BEACON = BrowserSocket.message("beacon").toString();
+    private static final byte[] BEACON =
+            Framing.text(BrowserSocket.message("beacon").toString());
+    private static final byte[] NOTHING = {};
 
     /** By then a client has heard from its own server again, or has taken the seat. */
     private static final long COVER_NS = 2 * Timing.SECOND;
@@ -50,7 +53,11 @@ final class Section {
     private final Counter shed;
     private final BlockingQueue<Arrival> waiting = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
     private final Reel reel = new Reel();
-    private final List<Member> members = new ArrayList<>();
+    private final Set<Member> members = new HashSet<>();
+
+    /** Those of them who play, or did at the last pass. */
+    private final List<Member> playing = new ArrayList<>();
+
     private int cycle = 1;
     private int kept = 1;
     private int turns;
@@ -63,11 +70,14 @@ final class Section {
 
     /** One socket. */
     static final class Member {
-        private final Channel channel;
+        private static final AtomicReferenceFieldUpdater<Member, byte[]> STATUS =
+                AtomicReferenceFieldUpdater.newUpdater(Member.class, byte[].class, "status");
+
+        private final Shortcut line;
         private final String behind;
-        private @Nullable ChannelHandlerContext encoder;
-        private int position;
+        private volatile byte @Nullable [] status;
         private int turn;
+        private boolean listed;
         private boolean seated;
         private boolean serverIsAbsent;
         private long coverEndNs = Long.MIN_VALUE;
@@ -75,8 +85,17 @@ final class Section {
         private long wroteNs;
 
         private Member(Channel channel, String behind) {
-            this.channel = channel;
+            line = new Shortcut(channel);
             this.behind = behind;
+        }
+
+        /** Has a status leave with the next audio or beacon, in place of any that waits. Any thread may call it. */
+        void enclose(byte @Nullable [] framed) {
+            status = framed;
+        }
+
+        private boolean write(byte[] framed) {
+            return Pen.ofThisThread().write(line, status == null ? null : STATUS.getAndSet(this, null), framed);
         }
 
         private boolean plays(long nowNs) {
@@ -99,22 +118,16 @@ final class Section {
     /** It gets nothing until it is seated or covered, or the server that it is behind is absent. */
     Member add(Channel channel, String behind) {
         Member member = new Member(channel, behind);
-        thread.execute(() -> {
-            member.encoder = channel.pipeline().context(WebSocketFrameEncoder.class);
-            member.position = members.size();
-            member.turn = turns++ & Integer.MAX_VALUE;
-            members.add(member);
-        });
+        thread.execute(() -> members.add(member));
         return member;
     }
 
     void remove(Member member) {
         thread.execute(() -> {
-            Member last = members.removeLast();
-            if (last != member) {
-                last.position = member.position;
-                members.set(last.position, last);
-            }
+            members.remove(member);
+            member.seated = false;
+            member.serverIsAbsent = false;
+            member.coverEndNs = Long.MIN_VALUE;
         });
     }
 
@@ -143,8 +156,11 @@ final class Section {
     /** Those whom a restart has made it forget are covered until they have noticed. */
     void onPresent(String server, boolean restarted) {
         thread.execute(() -> behind(server).forEach(member -> {
+            if (restarted) {
+                start(member, Long.MIN_VALUE);
+                member.coverEndNs = env.nowNs() + COVER_NS;
+            }
             member.serverIsAbsent = false;
-            member.coverEndNs = restarted ? env.nowNs() + COVER_NS : member.coverEndNs;
         }));
     }
 
@@ -162,10 +178,6 @@ final class Section {
         fed = isFed;
     }
 
-    void close() {
-        thread.execute(reel::release);
-    }
-
     private List<Member> behind(String server) {
         return members.stream().filter(member -> member.behind.equals(server)).toList();
     }
@@ -178,6 +190,11 @@ final class Section {
             if (member.next < reel.end()) {
                 send(member, nowNs);
             }
+        }
+        if (!member.listed) {
+            member.listed = true;
+            member.turn = turns++ & Integer.MAX_VALUE;
+            playing.add(member);
         }
         if (!ticks) {
             ticks = true;
@@ -225,17 +242,23 @@ final class Section {
         long slot = mediaNs / SLOT_NS;
         mediaNs += byNs;
         long slots = mediaNs / SLOT_NS - slot;
-        boolean anyPlays = false;
-        for (Member member : members) {
-            if (member.plays(begunNs)) {
-                anyPlays = true;
-                if (cycle == 1 || (slot + member.turn) % cycle + slots >= cycle) {
-                    serve(member, env.nowNs());
-                }
+        int stay = 0;
+        for (int i = 0; i < playing.size(); i++) {
+            Member member = playing.get(i);
+            if (!member.plays(begunNs)) {
+                member.listed = false;
+                continue;
+            }
+            if (stay++ < i) {
+                playing.set(stay - 1, member);
+            }
+            if (cycle == 1 || (slot + member.turn) % cycle + slots >= cycle) {
+                serve(member, env.nowNs());
             }
         }
+        playing.subList(stay, playing.size()).clear();
         effort.onPass(dueNs, begunNs);
-        return anyPlays;
+        return stay > 0;
     }
 
     private void serve(Member member, long nowNs) {
@@ -248,22 +271,16 @@ final class Section {
             send(member, nowNs);
         } else if (nowNs - member.wroteNs + (cycle - 1) * SLOT_NS >= BEACON_AFTER_NS) {
             member.wroteNs = nowNs;
-            if (fed) {
-                Backlog.offerWithNext(member.channel, new TextWebSocketFrame(BEACON));
-            }
-            member.channel.flush(); // a status may be waiting too
+            member.write(fed ? BEACON : NOTHING);
         }
     }
 
     private void send(Member member, long nowNs) {
         long owed = reel.end() - member.next;
-        if (member.encoder == null || !member.channel.isWritable()) {
+        Reel.Bundle bundle = reel.from(member.next, nowNs);
+        if (!member.write(bundle.bytes())) {
             stalled.add(owed);
-            member.channel.flush();
         } else {
-            Reel.Bundle bundle = reel.from(member.next, nowNs);
-            // From the encoder's place on, since the bytes are framed already.
-            member.encoder.writeAndFlush(bundle.bytes().retainedDuplicate(), member.channel.voidPromise());
             delivered.add(bundle.frames());
             writes.increment();
             if (bundle.frames() < owed && member.seated) {

@@ -1,13 +1,14 @@
 package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.protocol.env.Counters;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** What all our WebSockets share: a small backlog, and an end for a client that is silent, or floods. */
-@SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close or a timer
+@SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
 abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     /** Audio to a departed listener must stop within 10 s. */
     private static final int SILENT_SECONDS = 8;
@@ -18,24 +19,28 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     /** Those of the HTTP server's threads. */
     final Counters counters;
 
+    final Sockets sockets;
+
     private int messages;
     private int silentSeconds;
 
-    SocketHandler(Counters counters) {
-        this.counters = counters;
+    SocketHandler(Sockets sockets) {
+        this.sockets = sockets;
+        counters = sockets.httpCounters;
     }
 
     abstract void onOpen(ChannelHandlerContext context);
 
     abstract void onMessage(WebSocketFrame message);
 
-    void onSecond() {}
+    /** Its errands are run on the voice server's thread. */
+    void onSecond(Consumer<Runnable> errands) {}
 
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         Backlog.limit(context.channel());
         onOpen(context);
-        context.executor().schedule(() -> tick(context), 1, TimeUnit.SECONDS);
+        sockets.secondsOn(context.executor()).add(errands -> tick(context.channel(), errands));
     }
 
     @Override
@@ -54,14 +59,16 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         context.close();
     }
 
-    private void tick(ChannelHandlerContext context) {
+    private boolean tick(Channel channel, Consumer<Runnable> errands) {
         messages = 0;
-        if (++silentSeconds > SILENT_SECONDS) {
+        if (!channel.isActive()) {
+            return false;
+        } else if (++silentSeconds > SILENT_SECONDS) {
             counters.dropped("socket_silent").increment();
-            context.close();
-        } else if (context.channel().isActive()) {
-            onSecond();
-            context.executor().schedule(() -> tick(context), 1, TimeUnit.SECONDS);
+            channel.close();
+            return false;
         }
+        onSecond(errands);
+        return true;
     }
 }

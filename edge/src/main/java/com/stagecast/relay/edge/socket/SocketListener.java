@@ -51,6 +51,13 @@ final class SocketListener implements LocalListeners.Events, Session {
         return !seated;
     }
 
+    /** See {@link Section.Member#enclose}. */
+    void enclose(byte @Nullable [] status) {
+        if (place != null) {
+            place.member().enclose(status);
+        }
+    }
+
     /** Names a standby if the listener needs another. Call it about once a second. */
     void tend() {
         if (place != null) {

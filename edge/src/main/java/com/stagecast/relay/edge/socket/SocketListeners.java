@@ -75,7 +75,6 @@ final class SocketListeners implements Absences.Watcher {
             if (--size == 0) {
                 crowds.remove(room);
                 watch.close();
-                sections.values().forEach(Section::close);
             }
         }
 

@@ -12,7 +12,10 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The WebSockets of a voice node. */
 public final class Sockets {
@@ -21,6 +24,8 @@ public final class Sockets {
     final VoiceServer voice;
     final Signposts signposts;
     final Counters httpCounters;
+
+    private final Map<EventExecutor, Seconds> seconds = new ConcurrentHashMap<>();
 
     public Sockets(NodeContext context, VoiceServer voice, Signposts signposts, Counters httpCounters) {
         this.env = context.env();
@@ -44,8 +49,12 @@ public final class Sockets {
         routes.webSocket(
                 "/v1/tunnel/{to}",
                 request -> new Tunnel(
-                        httpCounters,
+                        this,
                         CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post)));
+    }
+
+    Seconds secondsOn(EventExecutor thread) {
+        return seconds.computeIfAbsent(thread, _ -> new Seconds(thread, env));
     }
 
     /** A tunnel leads only to ports of the cluster that are open to any client anyway. */

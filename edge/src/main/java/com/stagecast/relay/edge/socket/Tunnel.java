@@ -1,8 +1,8 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +12,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
-import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -39,8 +38,8 @@ final class Tunnel extends SocketHandler {
         record Unknown() implements Destination {}
     }
 
-    Tunnel(Counters httpCounters, CompletionStage<Destination> destination) {
-        super(httpCounters);
+    Tunnel(Sockets sockets, CompletionStage<Destination> destination) {
+        super(sockets);
         this.destination = destination;
     }
 
@@ -76,7 +75,7 @@ final class Tunnel extends SocketHandler {
     private void connect(Channel client, Address address) {
         ChannelFuture opening = new Bootstrap()
                 .group(client.eventLoop())
-                .channel(NioDatagramChannel.class)
+                .channel(HttpServer.datagramsBeside(client))
                 .handler(new Downstream(client))
                 .connect(address.toSocketAddress());
         client.closeFuture().addListener(_ -> opening.channel().close());

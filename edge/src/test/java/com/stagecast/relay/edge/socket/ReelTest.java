@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
@@ -37,7 +38,7 @@ class ReelTest {
 
     private static List<Integer> payloadSizes(Reel.Bundle bundle) {
         EmbeddedChannel client = new EmbeddedChannel(new WebSocket13FrameDecoder(false, false, 2000));
-        client.writeInbound(bundle.bytes().retainedDuplicate());
+        client.writeInbound(Unpooled.wrappedBuffer(bundle.bytes()));
         return client.inboundMessages().stream()
                 .map(message -> ((BinaryWebSocketFrame) message).content().readableBytes() - Reel.HEADER_BYTES)
                 .toList();

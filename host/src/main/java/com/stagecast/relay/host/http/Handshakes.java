@@ -8,12 +8,11 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that sign and exchange keys for one port's TLS, which would otherwise hold up its sockets' audio. */
 final class Handshakes implements Executor {
-    /** For each thread, about half a second's work. With a longer queue, clients give up before their turn, and all of it is wasted. */
-    private static final int MAX_WAITING = 128;
-
     private final ThreadPoolExecutor pool;
+    private final int mostWaiting;
 
-    Handshakes(int threads) {
+    Handshakes(int threads, Stack stack) {
+        mostWaiting = threads * stack.mostWaitingHandshakes();
         pool = new ThreadPoolExecutor(
                 threads,
                 threads,
@@ -24,9 +23,12 @@ final class Handshakes implements Executor {
         pool.allowCoreThreadTimeOut(true);
     }
 
-    /** Whether a new connection should be closed before it costs anything. */
+    /**
+     * Whether a new connection should be closed before it costs anything. With a longer queue, clients give up before
+     * their turn, and all of it is wasted.
+     */
     boolean isFull() {
-        return pool.getQueue().size() >= MAX_WAITING * pool.getMaximumPoolSize();
+        return pool.getQueue().size() >= mostWaiting;
     }
 
     @Override

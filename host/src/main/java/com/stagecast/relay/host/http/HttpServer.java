@@ -7,14 +7,15 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -48,17 +49,18 @@ public final class HttpServer implements AutoCloseable {
     /** Serves plain HTTP if {@code tls} is null. The counters that it writes all have "http" in their names. */
     public static HttpServer start(InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
-        return startOnThreads(1, local, tls, routes, counters);
+        return start(Stack.JDK, 1, local, tls, routes, counters, MAX_CONNECTIONS);
     }
 
-    /** Connections are dealt round the threads, so the routes' handlers may run at the same time. */
+    /** For a crowd. Connections are dealt round the threads, so the routes' handlers may run at the same time. */
     public static HttpServer startOnThreads(
             int threads, InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
-        return start(threads, local, tls, routes, counters, threads * MAX_CONNECTIONS);
+        return start(Stack.fastest(tls != null), threads, local, tls, routes, counters, threads * MAX_CONNECTIONS);
     }
 
     static HttpServer start(
+            Stack stack,
             int threads,
             InetSocketAddress local,
             @Nullable TlsFiles tls,
@@ -66,13 +68,21 @@ public final class HttpServer implements AutoCloseable {
             Counters counters,
             int maxConnections)
             throws IOException {
-        EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+        if (tls != null) {
+            tls.prepare(stack);
+        }
+        EventLoopGroup group =
+                new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("http", true), stack.io());
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
-                .channel(NioServerSocketChannel.class)
+                .channel(stack.listener())
                 .childHandler(new Connections(
-                        tls, routes, counters, new Places(maxConnections, counters), new Handshakes(threads)))
+                        stack,
+                        tls,
+                        routes,
+                        counters,
+                        new Places(maxConnections, counters),
+                        new Handshakes(threads, stack)))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -81,6 +91,11 @@ public final class HttpServer implements AutoCloseable {
                     "cannot bind TCP " + local + ": " + bound.cause().getMessage(), bound.cause());
         }
         return new HttpServer(group, bound.channel());
+    }
+
+    /** The kind of UDP socket that can share a connection's thread. */
+    public static Class<? extends DatagramChannel> datagramsBeside(Channel connection) {
+        return connection instanceof NioSocketChannel ? NioDatagramChannel.class : EpollDatagramChannel.class;
     }
 
     /** Runs a task on each of the server's threads. */
@@ -102,13 +117,21 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private static final class Connections extends ChannelInitializer<SocketChannel> {
+        private final Stack stack;
         private final @Nullable TlsFiles tls;
         private final Routes routes;
         private final Counters counters;
         private final Places places;
         private final Handshakes handshakes;
 
-        Connections(@Nullable TlsFiles tls, Routes routes, Counters counters, Places places, Handshakes handshakes) {
+        Connections(
+                Stack stack,
+                @Nullable TlsFiles tls,
+                Routes routes,
+                Counters counters,
+                Places places,
+                Handshakes handshakes) {
+            this.stack = stack;
             this.handshakes = handshakes;
             this.tls = tls;
             this.routes = routes;
@@ -127,7 +150,7 @@ public final class HttpServer implements AutoCloseable {
                 return;
             }
             if (tls != null) {
-                channel.pipeline().addLast(new SslHandler(tls.newEngine(), handshakes));
+                channel.pipeline().addLast(tls.newHandler(stack, channel.alloc(), handshakes));
             }
             HttpDecoderConfig limits = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_LINE_BYTES)

@@ -1,5 +1,12 @@
 package com.stagecast.relay.host.http;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,18 +21,26 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** A server's certificate chain and PKCS#8 key, as PEM files that may be replaced while it runs. */
 public final class TlsFiles {
-    private record Loaded(SSLContext context, Instant expiry) {}
+    private record Loaded(KeyManagerFactory keys, SSLContext context, boolean suitsBoringSsl, Instant expiry) {}
 
     private final Path chain;
     private final Path key;
     private volatile Loaded loaded;
+
+    /** Null until a port asks for it. Each of its connections holds a reference too. */
+    private @Nullable SslContext boringSsl;
+
+    private boolean wantsBoringSsl;
 
     public TlsFiles(Path chain, Path key) throws IOException {
         this.chain = chain;
@@ -35,17 +50,44 @@ public final class TlsFiles {
 
     /** New connections get what the files hold now. If that is unusable, this throws and nothing changes. */
     public void reload() throws IOException {
-        loaded = read(chain, key);
+        Loaded next = read(chain, key);
+        synchronized (this) {
+            SslContext old = boringSsl;
+            boringSsl = wantsBoringSsl ? boringSsl(next) : null;
+            loaded = next;
+            ReferenceCountUtil.release(old);
+        }
     }
 
     public Instant expiry() {
         return loaded.expiry();
     }
 
-    SSLEngine newEngine() {
+    /** Call it before a port uses that stack. */
+    synchronized void prepare(Stack stack) throws IOException {
+        if (stack == Stack.NATIVE && !wantsBoringSsl) {
+            boringSsl = boringSsl(loaded);
+            wantsBoringSsl = true;
+        }
+    }
+
+    synchronized SslHandler newHandler(Stack stack, ByteBufAllocator buffers, Executor handshakes) {
+        if (stack == Stack.NATIVE && boringSsl != null) {
+            return boringSsl.newHandler(buffers, handshakes);
+        }
         SSLEngine engine = loaded.context().createSSLEngine();
         engine.setUseClientMode(false);
-        return engine;
+        return new SslHandler(engine, handshakes);
+    }
+
+    private static @Nullable SslContext boringSsl(Loaded from) throws IOException {
+        if (!from.suitsBoringSsl()) {
+            return null;
+        }
+        return SslContextBuilder.forServer(new OpenSslCachingX509KeyManagerFactory(from.keys()))
+                .sslProvider(SslProvider.OPENSSL_REFCNT)
+                .protocols("TLSv1.3", "TLSv1.2")
+                .build();
     }
 
     private static Loaded read(Path chain, Path key) throws IOException {
@@ -63,9 +105,13 @@ public final class TlsFiles {
             if (!belongTogether(certificates[0], privateKey)) {
                 throw new IOException(key + " is not the key of the first certificate in " + chain);
             }
+            KeyManagerFactory keys = keys(privateKey, certificates);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(keys.getKeyManagers(), new TrustManager[0], null);
+            // Netty gives BoringSSL no other kinds of key, and no browser takes any.
+            boolean suitsBoringSsl = Set.of("EC", "RSA").contains(privateKey.getAlgorithm());
             return new Loaded(
-                    context(privateKey, certificates),
-                    certificates[0].getNotAfter().toInstant());
+                    keys, context, suitsBoringSsl, certificates[0].getNotAfter().toInstant());
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(chain + " and " + key + " are not a PEM certificate and its PKCS#8 key", e);
         }
@@ -75,7 +121,7 @@ public final class TlsFiles {
      * Netty's builder would first set up all of Bouncy Castle, read the system's authorities and stretch a password,
      * which is a tenth of a registry's start. This key store never leaves memory.
      */
-    private static SSLContext context(PrivateKey key, X509Certificate[] chain)
+    private static KeyManagerFactory keys(PrivateKey key, X509Certificate[] chain)
             throws GeneralSecurityException, IOException {
         char[] noPassword = {};
         KeyStore store = KeyStore.getInstance("JKS");
@@ -83,9 +129,7 @@ public final class TlsFiles {
         store.setKeyEntry("server", key, noPassword, chain);
         KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(store, noPassword);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(keys.getKeyManagers(), new TrustManager[0], null);
-        return context;
+        return keys;
     }
 
     /** Two files are never replaced at the same instant, and nothing else would notice until each handshake failed. */

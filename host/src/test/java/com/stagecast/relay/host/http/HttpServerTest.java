@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class HttpServerTest {
-    private static final String UPGRADE = """
+    static final String UPGRADE = """
             GET /ws/final HTTP/1.1\r
             Host: 127.0.0.1\r
             Connection: Upgrade\r
@@ -81,7 +81,7 @@ class HttpServerTest {
                 .webSocket("/ws/{room}", _ -> new Keeper())
                 .add("GET", "/", _ -> Response.empty(204).now());
         server = HttpServer.start(
-                1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters, 3);
+                Stack.NATIVE, 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters, 3);
         try (Socket seated = ask("127.0.0.1", UPGRADE, "kept");
                 Socket oldest = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
                 Socket _ = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");

@@ -87,7 +87,7 @@ final class FanOutCommand implements Callable<Integer> {
                 seconds >= 1 && warmUpS >= 0 && wave >= 0,
                 "--seconds must be at least 1, and --warm-up and --wave at least 0");
         require(
-                sharedSockets || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
+                sharedSockets || client == Trial.Client.WEBSOCKET || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
                 "over " + MAX_SOCKETS + " listeners in all need --shared-sockets");
         require(
                 peer.isEmpty() || !(standbys || sharedSockets || memory || sending.isXdp() || rooms > 1 || wave > 0),
@@ -109,7 +109,7 @@ final class FanOutCommand implements Callable<Integer> {
                 sending.isXdp(),
                 veth || sendOnly || sending.isXdp(),
                 standbys,
-                !sharedSockets,
+                !sharedSockets && client != Trial.Client.WEBSOCKET,
                 sendOnly,
                 memory,
                 peer,

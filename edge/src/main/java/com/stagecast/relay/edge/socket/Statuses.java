@@ -1,0 +1,54 @@
+package com.stagecast.relay.edge.socket;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.edge.session.Session;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+
+/** Writes the status that each socket gets every second, on the voice server's thread. It is streamed, since a tree costs more. */
+final class Statuses {
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final int USUAL_CHARS = 384;
+
+    /** The client's last reading of its own clock, and ours when that arrived. */
+    record Question(String asked, long heardNs) {}
+
+    private Statuses() {}
+
+    static String write(Sockets sockets, Session.Status status, Question question) {
+        Room room = sockets.voice.mesh().catalog().room(status.room());
+        StringWriter text = new StringWriter(USUAL_CHARS);
+        try (JsonGenerator json = JSON.createGenerator(text)) {
+            json.writeStartObject();
+            json.writeStringField("type", "status");
+            json.writeStringField("asked", question.asked());
+            json.writeNumberField("heardMs", question.heardNs() / 1e6);
+            json.writeNumberField("sentMs", sockets.env.nowNs() / 1e6);
+            json.writeStringField("server", sockets.self.name());
+            json.writeStringField("room", room == null ? "" : room.name());
+            json.writeStringField("participant", status.participant());
+            json.writeStringField(
+                    "speaker",
+                    room == null || room.floor().pending() ? "" : room.floor().speaker());
+            json.writeStringField(
+                    "speakerState",
+                    sockets.voice.local().speaker(status.room()).name().toLowerCase(Locale.ROOT));
+            json.writeNumberField("ageMs", status.ageNs() / 1e6);
+            json.writeBooleanField("standby", status.hasStandby());
+            json.writeBooleanField("move", status.mustMove());
+            json.writeNumberField(
+                    "grant",
+                    room == null || room.floor().pending() ? 0 : room.floor().grant());
+            json.writeBooleanField("yielding", status.yielding());
+            json.writeBooleanField("onAir", status.onAir());
+            json.writeEndObject();
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+        return text.toString();
+    }
+}
