@@ -64,6 +64,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [WHIP, RTP and WebSockets without a second relay](edges.md)
 - [Failover for a player that knows nothing of it](webrtc-failover.md)
 - [Packing and repair for WebRTC](webrtc-packing.md)
+- [Fencing a player that has no clock](fencing-a-stock-player.md)
 - [A standby, bundles and threads for WebSockets](websockets.md)
 - [A room page that tells the truth, and the way through proxies](room-page-and-proxies.md)
 
