@@ -9,7 +9,7 @@ export const Request = { PING: 1, COVER: 3, REST: 4, PROOF: 5, LEAVE: 6, RENEW: 
 export const Reply = {
   WELCOME: 1,
   PONG: 2,
-  STANDBY: 3,
+  ADVICE: 3,
   MOVE: 4,
   CHALLENGE: 5,
   END: 6,
@@ -19,8 +19,13 @@ export const Reply = {
 const FEED_ALIVE = 1;
 
 const readMark = (reader: Reader) => ({ grant: reader.varint(), sequence: reader.varint() });
-export const readStandby = (reader: Reader) => ({ name: reader.text(), address: reader.address() });
-const readOptionalStandby = (reader: Reader) => (reader.u8() === Reply.STANDBY ? readStandby(reader) : undefined);
+export const readStandby = (reader: Reader) => ({
+  name: reader.text(),
+  address: reader.address(),
+  voucher: reader.bytes(),
+});
+const readNeighbour = (reader: Reader) => (reader.u8() === Reply.ADVICE ? readStandby(reader) : undefined);
+const readAdvice = (reader: Reader) => ({ standby: readNeighbour(reader), spare: readNeighbour(reader) });
 export type Standby = ReturnType<typeof readStandby>;
 
 export const writeJoin = (token: string, receipt: Buffer): Buffer => new Writer().text(token).bytes(receipt).done();
@@ -56,7 +61,7 @@ export function readWelcome(reader: Reader) {
     roomKey: reader.raw(32),
     tagKey: reader.raw(16),
     joined: reader.optional(() => ({ generation: reader.varint(), ...readCredentials(reader) })),
-    standby: readOptionalStandby(reader),
+    ...readAdvice(reader),
   };
 }
 export type Welcome = ReturnType<typeof readWelcome>;
@@ -66,7 +71,7 @@ export function readPong(reader: Reader) {
     askedUs: reader.varint(),
     serverUs: reader.varint(),
     onPanel: reader.u8() !== 0,
-    standby: readOptionalStandby(reader),
+    ...readAdvice(reader),
   };
 }
 

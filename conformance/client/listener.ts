@@ -94,6 +94,11 @@ export class Listener {
     return this.spare?.name;
   }
 
+  /** Whether its standby welcomed it on a voucher, with no offer. */
+  get standbyTookVoucher(): boolean {
+    return this.standby !== undefined && !this.spare?.session.server;
+  }
+
   /** Stops its pings and failovers, and goes on receiving. */
   fallSilent(): void {
     clearInterval(this.ticker);
@@ -169,9 +174,9 @@ export class Listener {
     this.candidate = this.dial(address, resume ? this.ticket : undefined);
   }
 
-  private dial(address: Address, ticket: Share | undefined, behind = ""): Seat {
+  private dial(address: Address, ticket: Share | undefined, behind = "", advised?: Standby): Seat {
     const body = () => (ticket ? writeStandBy(behind) : writeJoin(this.options.token, this.receipt));
-    return new Seat(this.network, { address, clusterKey: this.options.relay.key, ticket, body }, this.events);
+    return new Seat(this.network, { address, clusterKey: this.options.relay.key, ticket, advised, body }, this.events);
   }
 
   private welcomed(seat: Seat, { joined, standby }: Welcome): void {
@@ -215,7 +220,7 @@ export class Listener {
 
   private offered(seat: Seat, standby: Standby): void {
     if (seat === this.main && !this.spare && nowMs() >= this.spareAtMs)
-      this.spare = this.dial(standby.address, this.ticket, seat.name);
+      this.spare = this.dial(standby.address, this.ticket, seat.name, standby);
   }
 
   private moved(seat: Seat, leaveCell: boolean): void {

@@ -43,7 +43,7 @@ export class Seat {
 
   constructor(
     network: Network,
-    dial: Pick<Dial, "address" | "clusterKey" | "ticket" | "body">,
+    dial: Pick<Dial, "address" | "clusterKey" | "ticket" | "advised" | "body">,
     private readonly events: SeatEvents,
   ) {
     this.session = new Session(network, {
@@ -55,7 +55,7 @@ export class Seat {
   }
 
   get name(): string | undefined {
-    return this.welcome && this.session.server?.node;
+    return this.welcome && (this.session.server?.node ?? this.session.dial.advised?.name);
   }
 
   get overdue(): boolean {
@@ -63,6 +63,7 @@ export class Seat {
   }
 
   get silentMs(): number {
+    if (this.session.sentElsewhere) return Number.POSITIVE_INFINITY;
     return nowMs() - Math.max(this.session.heardMs, this.session.dialledMs, this.session.turnMs);
   }
 
@@ -97,7 +98,7 @@ export class Seat {
         if (pong.standby) this.events.onStandby(this, pong.standby);
         break;
       }
-      case Reply.STANDBY:
+      case Reply.ADVICE:
         this.events.onStandby(this, readStandby(message));
         break;
       case Reply.MOVE:

@@ -17,6 +17,8 @@ import { type Address, Malformed, Reader, Type, VERSION, Writer } from "./wire.j
 export const Role = { VOICE: 0, BROKER: 2 } as const;
 export const Caller = { TOKEN: 0, TICKET: 1 } as const;
 
+const PROBE_BYTES = 400;
+
 export interface Offer {
   cookie: Buffer;
   certificate: Certificate;
@@ -24,7 +26,7 @@ export interface Offer {
 }
 
 export const writeProbe = (id: bigint, caller: number): Buffer =>
-  new Writer().u8(Type.PROBE).u64(id).u8(VERSION).u8(caller).done(400);
+  new Writer().u8(Type.PROBE).u64(id).u8(VERSION).u8(caller).done(PROBE_BYTES);
 
 export function readOffer(reader: Reader, clusterKey: Buffer): Offer {
   if (reader.u8() !== VERSION) throw new Malformed("another version");
@@ -45,6 +47,16 @@ export function sessionKeys(id: bigint, cookie: Buffer, secret: Buffer) {
 export function writeHello(id: bigint, cookie: Buffer, caller: number, share: Share, body: Buffer): Buffer {
   const head = new Writer().u8(Type.HELLO).u64(id).raw(cookie).u8(caller).bytes(share.share).done();
   return seal(sessionKeys(id, cookie, share.secret).dialer, 0n, head, body);
+}
+
+/** The cookie of a hello that needs no offer. */
+export const vouchedCookie = (id: bigint, voucher: Buffer): Buffer =>
+  derive(voucher, "cookie", new Writer().u64(id).done()).subarray(0, 16);
+
+/** It is as long as a probe, which the server takes it for if the voucher is no good. */
+export function writeVouchedHello(id: bigint, voucher: Buffer, ticket: Share, body: Buffer): Buffer {
+  const write = (padded: Buffer) => writeHello(id, vouchedCookie(id, voucher), Caller.TICKET, ticket, padded);
+  return write(Buffer.concat([body, Buffer.alloc(Math.max(0, PROBE_BYTES - write(body).length))]));
 }
 
 export const writeSealed = (id: bigint, key: Buffer, counter: bigint, message: Buffer): Buffer =>
@@ -73,6 +85,8 @@ export interface Dial {
   clusterKey: Buffer;
   role: number;
   ticket?: Share | undefined;
+  /** What its server said of this one. */
+  advised?: { name: string; voucher: Buffer } | undefined;
   body(): Buffer;
   onMessage(message: Reader): void;
   onAudio?(datagram: Reader): void;
@@ -85,6 +99,8 @@ export class Session {
   heardMs = 0;
   /** When a busy server's turn for us comes. */
   turnMs = 0;
+  /** The server has no seat, and its cell has. */
+  sentElsewhere = false;
   /** When the first hello went out. */
   helloUs = 0;
   server: Certificate | undefined;
@@ -101,6 +117,11 @@ export class Session {
   ) {
     this.caller = dial.ticket ? Caller.TICKET : Caller.TOKEN;
     this.unanswered = writeProbe(this.id, this.caller);
+    if (dial.ticket && dial.advised?.voucher.length) {
+      this.helloUs = nowUs();
+      this.keys = sessionKeys(this.id, vouchedCookie(this.id, dial.advised.voucher), dial.ticket.secret);
+      this.unanswered = writeVouchedHello(this.id, dial.advised.voucher, dial.ticket, dial.body());
+    }
     network.expect(this.id, (type, datagram) => this.receive(type, datagram));
     this.repeat(120);
   }
@@ -131,14 +152,16 @@ export class Session {
   }
 
   private receive(type: number, datagram: Reader): void {
-    if (type === Type.OFFER && !this.keys) {
+    if (type === Type.OFFER && !this.server && this.heardMs === 0) {
       this.accept(readOffer(datagram, this.dial.clusterKey));
     } else if (type === Type.AUDIO) {
       this.dial.onAudio?.(datagram);
     } else if (type === Type.BUSY && this.heardMs === 0) {
       const awayMs = datagram.u16();
       this.turnMs = nowMs() + awayMs;
-      this.wait(awayMs, 120);
+      this.sentElsewhere = awayMs === 0;
+      if (this.sentElsewhere) this.settle();
+      else this.wait(awayMs, 120);
     } else if (type === Type.SEALED && this.keys) {
       const counter = datagram.u64();
       const message = open(this.keys.acceptor, counter, datagram);

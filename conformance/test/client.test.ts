@@ -43,6 +43,7 @@ test("a listener joins, hears the room, and comes through a hand-off and its ser
   await hearsMoreOf("bo", second);
 
   await until("a standby", () => fan?.server && fan.standby);
+  assert.ok(fan?.standbyTookVoucher);
   const dead = fan?.server ?? "";
   await cluster.kill([dead]);
   await until("another server", () => fan?.server && fan.server !== dead);
