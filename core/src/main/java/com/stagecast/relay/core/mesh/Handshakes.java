@@ -96,7 +96,8 @@ final class Handshakes {
                         Optional.empty(),
                         finish(knock, onNode));
             } else if (knock.caller() == Caller.TICKET) {
-                env.offload(() -> Optional.ofNullable(knock.open()), Optional.empty(), finish(knock, guests::onHello));
+                // With no key exchange, opening it costs less than handing it to a worker.
+                finish(knock, guests::onHello).accept(Optional.ofNullable(knock.open()));
             } else {
                 waiting.add(new Waiting(from, id, knock, env.nowNs()));
                 openWaiting(guests);

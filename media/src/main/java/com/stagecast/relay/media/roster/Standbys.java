@@ -94,13 +94,15 @@ public final class Standbys {
         wanted.remove(standby);
         wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
         wanted = prefer(wanted, each -> !each.server.machine().equals(standby.server.machine()));
-        Node drawn = null;
-        long seats = 0;
-        for (Reservation each : ofRoom(claim.seat().room(), wanted)) {
-            seats += each.server.seats();
-            drawn = env.random().nextDouble() * seats < each.server.seats() ? each.server : drawn;
+        wanted = ofRoom(claim.seat().room(), wanted);
+        double lot = env.random().nextDouble() * seatsOf(wanted);
+        for (Reservation each : wanted) {
+            lot -= each.server.seats();
+            if (lot < 0) {
+                return each.server;
+            }
         }
-        return drawn;
+        return null;
     }
 
     /** Lets a listener at this address dial another server with no probe. */
@@ -189,11 +191,7 @@ public final class Standbys {
         if (candidates.isEmpty()) {
             return null;
         }
-        long seatsThere = 0;
-        for (Reservation each : candidates) {
-            seatsThere += each.server.seats();
-        }
-        double fullShare = (double) peers.seats() / seatsThere;
+        double fullShare = (double) peers.seats() / seatsOf(candidates);
         List<Reservation> wanted =
                 prefer(candidates, each -> !each.server.name().equals(avoid));
         wanted = prefer(wanted, each -> each.shareWith(0) < fullShare);
@@ -214,6 +212,14 @@ public final class Standbys {
         }
         claim.setStandby(standby);
         return standby.server;
+    }
+
+    private static long seatsOf(List<Reservation> servers) {
+        long seats = 0;
+        for (Reservation each : servers) {
+            seats += each.server.seats();
+        }
+        return seats;
     }
 
     /** Those that pass a test, or all if none does. */

@@ -92,8 +92,8 @@ final class Admission {
     }
 
     /** The same for a ticket, which is cheap and may be what keeps a listener hearing. */
-    long busyForTicketNs(int opening) {
-        return opening >= 4 * MAX_CHECKING || seats.isFullOfStandbys() ? Timing.SECOND : 0;
+    long busyForTicketNs() {
+        return seats.isFullOfStandbys() ? Timing.SECOND : 0;
     }
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */

@@ -99,7 +99,7 @@ final class RemoteListeners implements Guests {
         if (isReadingBacklog(env.nowNs())) {
             return BACKLOG_NS;
         }
-        return caller == Caller.TICKET ? admission.busyForTicketNs(opening) : admission.busyForNs(opening);
+        return caller == Caller.TICKET ? admission.busyForTicketNs() : admission.busyForNs(opening);
     }
 
     @Override

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 class JoinFloodTest {
     private static final long WORK_NS = 8 * Timing.MS;
 
-    /** A join is four pieces of work: its key exchange, its token, its receipt, and the ticket at its standby. */
-    private static final int JOINS_PER_SECOND = (int) (2 * Timing.SECOND / (4 * WORK_NS));
+    /** A join is three pieces of work: its key exchange, its token and its receipt. */
+    private static final int JOINS_PER_SECOND = (int) (2 * Timing.SECOND / (3 * WORK_NS));
 
     private static final int FLOOD_PER_SECOND = 10 * JOINS_PER_SECOND;
 
