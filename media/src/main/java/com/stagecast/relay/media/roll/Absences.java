@@ -35,6 +35,7 @@ public final class Absences {
     private final Env env;
     private final Mesh mesh;
     private final String self;
+    private final long startedNs;
     private final Map<Link, Call> calls = new LinkedHashMap<>();
     private final Map<String, Absence> absent = new LinkedHashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -86,6 +87,7 @@ public final class Absences {
         this.env = env;
         this.mesh = mesh;
         this.self = self;
+        startedNs = env.nowNs();
         mesh.on(Topic.ROLL, this::onCall);
     }
 
@@ -121,13 +123,16 @@ public final class Absences {
     /**
      * What this server answers from now on.
      *
-     * @param hasListeners if not, it soon leaves the roll, so that an idle cell calls none
+     * @param cellHasListeners if not, it soon leaves the roll, so that an idle cell calls none. An empty server attends
+     *     too, since it may be named as a standby, but only once every peer can tell that it has restarted
      * @param hasFeed if not, it stays silent
      * @param newLagNs how much longer than usual it is to be waited for
      * @param newHoldNs how long it may keep a frame before that lag
      */
-    public void state(boolean hasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
-        boolean needed = hasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
+    public void state(boolean hasListeners, boolean cellHasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
+        boolean needed = hasListeners
+                || (cellHasListeners && env.nowNs() - startedNs > Timing.SECOND)
+                || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
         attendsUntilNs = needed ? env.nowNs() + STAY_ON_ROLL_NS : attendsUntilNs;
         attends = env.nowNs() < attendsUntilNs;
         fed = hasFeed;
@@ -171,9 +176,10 @@ public final class Absences {
     }
 
     private void answer(Link bridge, long calledUs) {
-        if (!attends) {
+        if (!attends
+                && attendsUntilNs != 0) { // one that has restarted stays absent, since it has forgotten its listeners
             bridge.send(out.clear().choice(Topic.ROLL));
-        } else if (fed) {
+        } else if (attends && fed) {
             out.clear().choice(Topic.ROLL).varint(calledUs);
             bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS));
         }

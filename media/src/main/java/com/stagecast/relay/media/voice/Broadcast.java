@@ -26,6 +26,9 @@ final class Broadcast {
 
     private static final long LULL_BEACON_NS = 160 * Timing.MS;
 
+    /** A player has concealed any more by the time that they come, and most such requests are false alarms. */
+    private static final int MOST_MADE_UP = 8;
+
     final Backlog backlog = new Backlog();
     final byte[] roomKey;
 
@@ -190,12 +193,13 @@ final class Broadcast {
         return sendTo(seat, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, true, nowNs);
     }
 
-    /** The same for a listener who asks for cover. If it has no mark, or that is no longer kept, most that is would come too late. */
+    /** The same for a listener who asks for cover. If it has no mark, or has missed much, it gets the newest frame. */
     int cover(RemoteSeat seat, Mark after, long nowNs) {
         backlog.expire(nowNs);
-        boolean isKept = backlog.after(after) > backlog.start()
-                || !backlog.before(backlog.start()).equals(Mark.NONE);
-        return isKept && !after.equals(Mark.NONE)
+        long from = backlog.after(after);
+        boolean isKept =
+                from > backlog.start() || !backlog.before(backlog.start()).equals(Mark.NONE);
+        return isKept && !after.equals(Mark.NONE) && backlog.end() - from <= MOST_MADE_UP
                 ? catchUp(seat, after, Mark.LAST, nowNs)
                 : sendTo(seat, Math.max(backlog.start(), backlog.end() - 1), backlog.end(), false, nowNs);
     }

@@ -88,7 +88,9 @@ final class RemoteSeat extends Seat {
         behind = server.nameOf(itsServer, NOBODY);
         coverEndNs = itsServer.isEmpty() ? nowNs + COVER_NS : 0;
         welcome(null, Reply.Advice.NONE, nowNs);
-        if (plays()) {
+        if (itsServer.isEmpty()) {
+            audience.broadcast.cover(this, Mark.NONE, nowNs);
+        } else if (plays()) {
             catchUp(Mark.FIRST, Mark.LAST, nowNs);
         }
     }

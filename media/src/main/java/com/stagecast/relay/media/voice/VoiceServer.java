@@ -127,9 +127,12 @@ public final class VoiceServer implements Machine {
         boolean fed = audiences.isAnyFeedAlive();
         roster.setFeedAlive(fed);
         roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested());
-        // An empty server may be named as a standby, so it is on the roll too while its cell has listeners.
-        boolean hasListeners =
-                seats.count(Seat.State.STANDING_BY) > 0 || roster.peers().anyListeners();
-        absences.state(hasListeners, fed, pace.lagNs(), pace.cycle() * Broadcast.USUAL_FRAME_NS + Broadcast.GRACE_NS);
+        boolean hasListeners = seated + seats.count(Seat.State.STANDING_BY) > 0;
+        absences.state(
+                hasListeners,
+                roster.peers().anyListeners(),
+                fed,
+                pace.lagNs(),
+                pace.cycle() * Broadcast.USUAL_FRAME_NS + Broadcast.GRACE_NS);
     }
 }

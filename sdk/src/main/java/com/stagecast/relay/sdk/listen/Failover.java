@@ -103,7 +103,7 @@ final class Failover {
 
     /** The server was losing datagrams when it was last heard, so its silence may be more of the same. */
     void onServerLosing() {
-        limpsUntilNs = lookedNs + TRIAL_NS;
+        limpsUntilNs = lookedNs + DOUBTFUL * TRIAL_NS;
     }
 
     /** Starts again, with a new server or a new standby. */

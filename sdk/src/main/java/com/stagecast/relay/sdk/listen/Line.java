@@ -205,13 +205,23 @@ final class Line implements Failover.Standby {
         repeatAtNs = 0;
     }
 
-    /** Repeats a young handshake as often as a request for cover, to get through just after a burst of loss. */
+    /** For a standby that is needed as it is dialled: repeats its hello while that is young, and then asks for cover. */
     void hurry(long nowNs) {
-        if (dialer != null && nowNs - dialedNs < Timing.MAX_AGE_NS && nowNs - hurriedNs >= Failover.STEADILY_NS) {
-            hurriedNs = nowNs;
+        if (nowNs - hurriedNs < Failover.STEADILY_NS) {
+            return;
+        }
+        hurriedNs = nowNs;
+        if (dialer == null) {
+            cover(Mark.NONE);
+        } else if (nowNs - dialedNs < Timing.MAX_AGE_NS) {
             repeatAtNs = 0;
             dialer.hurry();
         }
+    }
+
+    /** Whether a ping should have been answered by now. */
+    boolean isInDoubt(long nowNs) {
+        return unansweredNs(nowNs) > rttNs + Timing.MAX_AGE_NS;
     }
 
     boolean awaitsWelcomeFrom(Address from) {
@@ -236,6 +246,7 @@ final class Line implements Failover.Standby {
 
     void onWelcome(Reply.Welcome welcome, long nowNs) {
         dialer = null;
+        hurriedNs = 0;
         keys = welcome.keys();
         renewedNs = helloNs;
         clock.onAnswer(helloNs, welcome.helloUs(), nowNs);
@@ -351,6 +362,9 @@ final class Line implements Failover.Standby {
     @Override
     public void rest() {
         restedNs = env.nowNs();
+        if (!heard.isPlaying(restedNs)) {
+            pingSoon(); // it may have been asked in vain
+        }
         send(new Request.Rest());
     }
 

@@ -146,20 +146,22 @@ final class Lines {
     }
 
     /**
-     * Lets the next standby replace one that is not playing. A spare does so only if it plays
-     * itself, or the listener still hears nothing a while after the spare has shown that the link works.
+     * Lets the next standby replace one that is not playing. While the server is silent, both are asked and the first to
+     * play stays. A spare that was dialled for nothing is left.
      */
-    void settle(boolean hears, long nowNs) {
-        if (nextStandby == null || (standby != null && standby.heard.isSound(nowNs))) {
+    void settle(boolean hearsServer, long nowNs) {
+        if (nextStandby == null || standby == null || standby.heard.isSound(nowNs)) {
             return;
-        } else if (nextIsSpare && !hears) {
-            nextStandby.hurry(nowNs);
         }
         boolean plays = nextStandby.heard.isSound(nowNs);
-        if (nextIsSpare && hears && !plays && nextStandby.keys() != null) {
+        if (!hearsServer && !plays && nowNs - Timing.MAX_AGE_NS < nextReadyNs) {
+            nextStandby.hurry(nowNs);
+        } else if (nextStandby.keys() == null) {
+            return;
+        } else if (nextIsSpare && hearsServer && !nextStandby.isUnasked() && !standby.isInDoubt(nowNs)) {
             hangUp(nextStandby);
             nextStandby = null;
-        } else if (plays || nowNs - (nextIsSpare ? Reception.FLAW_NS : 0) >= nextReadyNs) {
+        } else {
             promote();
         }
     }
@@ -205,8 +207,16 @@ final class Lines {
         return tried;
     }
 
-    /** The server whose absence is to start a new standby. */
-    Line lastToPlay(Line seated) {
+    /**
+     * The server whose absence is to start a spare, or none if it is to play at once. On an unsteady link a silence is
+     * usually the link's, and the standby has been asked already.
+     */
+    String behindForSpare(Line seated, long nowNs) {
+        Line last = lastToPlay(seated);
+        return standby == null || (last.heard.isUnsteady() && !standby.isInDoubt(nowNs)) ? last.server() : "";
+    }
+
+    private Line lastToPlay(Line seated) {
         return standby != null && standby.heard.lastChanceNs() > seated.heard.lastChanceNs() ? standby : seated;
     }
 

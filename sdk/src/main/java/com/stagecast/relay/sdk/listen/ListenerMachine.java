@@ -246,7 +246,7 @@ public final class ListenerMachine implements Machine {
     private void onChallenge(Line line, Reply.Challenge challenge, long nowNs) {
         Line server = lines.server();
         line.heard.onNewAddress();
-        if (server != null) {
+        if (server != null && (line == server || !line.isUnasked() || !line.heard.isSound(nowNs - Timing.MAX_AGE_NS))) {
             int trips = line == server ? 1 : 2;
             server.heard.excuseUntil(nowNs + trips * server.rttNs() + Failover.TRIAL_NS / 4, nowNs);
         }
@@ -293,7 +293,7 @@ public final class ListenerMachine implements Machine {
     /** Dials a standby for the server. Without one, the standby is to play at once. */
     private boolean dial(Reply.@Nullable Neighbour standby, boolean isSpare, long nowNs) {
         Line server = lines.server();
-        String behind = server == null ? "" : (isSpare ? lines.lastToPlay(server) : server).server();
+        String behind = server == null ? "" : isSpare ? lines.behindForSpare(server, nowNs) : server.server();
         Line dialled = standby == null ? null : search.dial(standby, behind, server == null ? 0 : server.rttNs());
         if (dialled != null) {
             lines.standBy(dialled, isSpare, nowNs);
@@ -427,12 +427,11 @@ public final class ListenerMachine implements Machine {
         if (hears(lines.former(), nowNs) && !gate.isInOrder(nowNs)) {
             return gate.repair(lines.former(), server, nowNs);
         }
-        Line cover = hears(standby, nowNs) ? standby : null;
-        Line seated = hears(server, nowNs) ? server : null;
-        if (cover != null && (seated == null || cover.isUnasked())) {
-            return gate.repair(cover, seated, nowNs);
-        }
-        return gate.repair(server, cover, nowNs);
+        // A standby that was asked is either about to rest, or about to be the server.
+        boolean covers = standby != null && hears(standby, nowNs) && (server == null || standby.isUnasked());
+        return covers
+                ? gate.repair(standby, hears(server, nowNs) ? server : null, nowNs)
+                : gate.repair(server, null, nowNs);
     }
 
     private Search.Goal goal(boolean moving, long nowNs) {

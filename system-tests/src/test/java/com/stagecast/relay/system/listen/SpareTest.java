@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The third server, which a listener knows of and dials once its standby is used or fails. */
 class SpareTest {
@@ -30,14 +29,18 @@ class SpareTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {20, 200})
-    void aStandbyThatIsMuteUnnoticedCostsUnderHalfASecond(int rttMs) {
+    @CsvSource({"20,false", "200,false", "20,true", "200,true"})
+    void aStandbyThatIsMuteUnnoticedCostsUnderHalfASecond(int rttMs, boolean serverIsMuteToo) {
         Show show = new Show(1, 3, rttMs);
         Phone phone = show.seat(1, rttMs).getFirst();
 
         show.impose(show.cluster.node(phone.machine.standby()), Show.MUTE);
         show.run(1000);
-        show.kill(show.serverOf(phone));
+        if (serverIsMuteToo) {
+            show.impose(show.serverOf(phone), Show.MUTE);
+        } else {
+            show.kill(show.serverOf(phone));
+        }
         show.run(2000);
 
         assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
