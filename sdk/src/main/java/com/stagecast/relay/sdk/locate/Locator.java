@@ -182,7 +182,7 @@ public final class Locator {
             current.refusal = current.refusal == Reason.NO_SUCH_ROOM ? current.refusal : unknown.reason();
         } else if (route instanceof Route.Seats seats && purpose != Locate.Purpose.SPEAK) {
             answerNs = env.nowNs() - current.askedNs.getOrDefault(from, current.startedNs);
-            onSeats(current, seats);
+            onSeats(current, from, seats);
         } else if (route instanceof Route.Brokers brokers && purpose == Locate.Purpose.SPEAK) {
             stop();
             events.onBrokers(brokers.laneA(), brokers.laneB());
@@ -253,7 +253,7 @@ public final class Locator {
         return nowNs + Math.max(VERDICT_AFTER_NS, ROUNDS_AT_CELLS * leastRoundNs);
     }
 
-    private void onSeats(Attempt current, Route.Seats seats) {
+    private void onSeats(Attempt current, Address door, Route.Seats seats) {
         if (current.shortlist == null) {
             long now = env.nowNs();
             current.shortlist = new Shortlist(avoidedLast(seats.referrals()));
@@ -264,7 +264,7 @@ public final class Locator {
                     .flatMap(referral -> referral.doors().stream().limit(2))
                     .collect(Collectors.toList());
         }
-        current.shortlist.onAnswer(seats);
+        current.shortlist.onAnswer(door, seats);
         advance(current, current.shortlist);
     }
 

@@ -23,6 +23,10 @@ final class Shortlist {
         int doorsAsked;
         Route.@Nullable Seats answer;
 
+        /** The one door that has found the cell unavailable. */
+        @Nullable
+        Address doubter;
+
         Candidate(Route.Referral referral) {
             this.referral = referral;
         }
@@ -36,11 +40,18 @@ final class Shortlist {
         referrals.forEach(referral -> candidates.add(new Candidate(referral)));
     }
 
-    /** Notes what a cell said. An offer by one of its doors stands over a refusal by another. */
-    void onAnswer(Route.Seats answer) {
+    /**
+     * Notes what a cell said. An offer by one of its doors stands over a refusal by another. It takes two to say that
+     * the cell is unavailable, since a door that has just started knows of no server yet.
+     */
+    void onAnswer(Address door, Route.Seats answer) {
         for (Candidate candidate : candidates) {
             if (candidate.referral.cell().equals(answer.cell()) && (candidate.answer == null || candidate.refused())) {
-                candidate.answer = answer;
+                boolean isAlone = answer.refusal() == Reason.UNAVAILABLE
+                        && candidate.referral.doors().size() > 1
+                        && (candidate.doubter == null || candidate.doubter.equals(door));
+                candidate.doubter = isAlone ? door : candidate.doubter;
+                candidate.answer = isAlone ? candidate.answer : answer;
             }
         }
     }

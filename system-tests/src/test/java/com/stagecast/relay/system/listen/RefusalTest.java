@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
@@ -33,6 +34,23 @@ class RefusalTest {
         for (int n = 0; n < 30; n++) {
             show.phone(show.token("late" + n), ListenerOptions.DEFAULT, 4);
             show.run(10);
+        }
+        show.run(1000);
+
+        assertAllInWithNoRefusal(show);
+    }
+
+    @Test
+    void aServerThatHasJustStartedTurnsNobodyAwayFromItsCell() {
+        Show show = new Show(1, 3, 4);
+        SimNode server = show.serverOf(show.seat(1, 4).getFirst());
+        show.kill(server);
+        show.run(1500);
+
+        show.cluster.fleet().start(server.node());
+        for (int n = 0; n < 60; n++) {
+            show.phone(show.token("late" + n), ListenerOptions.DEFAULT, 4);
+            show.run(5);
         }
         show.run(1000);
 
