@@ -176,8 +176,9 @@ public final class Standbys {
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
-        Reservation best =
-                nowNs < evenOutAtNs || peers.isBusy() ? null : best(claim.seat().room(), avoid);
+        Reservation best = nowNs < evenOutAtNs || (peers.isBusy() && held.preferred)
+                ? null
+                : best(claim.seat().room(), avoid);
         if (best == null || (held.preferred && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
             return null;
         }

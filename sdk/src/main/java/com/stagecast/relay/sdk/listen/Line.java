@@ -207,7 +207,7 @@ final class Line implements Failover.Standby {
 
     /** For a standby that is needed as it is dialled: repeats its hello while that is young, and then asks for cover. */
     void hurry(long nowNs) {
-        if (nowNs - hurriedNs < Failover.STEADILY_NS) {
+        if (nowNs - hurriedNs < Math.max(Failover.STEADILY_NS, jam.waitNs(nowNs))) {
             return;
         }
         hurriedNs = nowNs;
@@ -366,6 +366,12 @@ final class Line implements Failover.Standby {
             pingSoon(); // it may have been asked in vain
         }
         send(new Request.Rest());
+    }
+
+    static void hangUp(@Nullable Line line) {
+        if (line != null) {
+            line.send(new Request.Leave());
+        }
     }
 
     /** Before the hello there is no session, and nothing goes. */

@@ -1,7 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -26,19 +25,13 @@ final class Lines {
     private static final int NEWS_MS = 25;
 
     final Reports reports;
+    final Backups backups = new Backups();
     private final Gate gate;
     private @Nullable Line server;
-    private @Nullable Line standby;
-    private @Nullable Line nextStandby;
-    private Reply.@Nullable Neighbour spare;
-    private boolean nextIsSpare;
-    private long nextReadyNs;
-    private long spareTriedNs;
     private @Nullable Line former;
     private @Nullable Line lapsed;
     private @Nullable Address left;
     private long formerUntilNs;
-    private String failed = "";
     private int askedRepeats;
     private boolean onPanel;
     private int reportedMs;
@@ -55,18 +48,7 @@ final class Lines {
 
     @Nullable
     Line standby() {
-        return standby;
-    }
-
-    /** The standby that is being dialled, or else the one that there is. */
-    @Nullable
-    Line newestStandby() {
-        return nextStandby != null && !nextIsSpare ? nextStandby : standby;
-    }
-
-    @Nullable
-    Line nextStandby() {
-        return nextStandby;
+        return backups.standby();
     }
 
     @Nullable
@@ -76,148 +58,43 @@ final class Lines {
 
     @Nullable
     Line find(long session) {
-        if (server != null && server.id == session) {
-            return server;
-        } else if (standby != null && standby.id == session) {
-            return standby;
-        } else if (nextStandby != null && nextStandby.id == session) {
-            return nextStandby;
+        for (int place = 0; place < PLACES; place++) {
+            Line line = at(place);
+            if (line != null && line.id == session) {
+                return line;
+            }
         }
-        return former != null && former.id == session ? former : null;
+        return null;
     }
 
     /** One of the {@link #PLACES} for a line, the likeliest to send audio first. */
     @Nullable
     Line at(int place) {
-        return place == 0 ? server : place == 1 ? standby : place == 2 ? nextStandby : former;
+        return place == 0 ? server : place == 1 ? standby() : place == 2 ? backups.next() : former;
     }
 
     /** When the server or the standby, whichever this line is not, is next to play. 0 if it is not playing. */
     long promisedByAnotherNs(Line line, long nowNs) {
-        Line other = line == server ? standby : server;
+        Line other = line == server ? standby() : server;
         return other != null && other.heard.isPlaying(nowNs) && other.heard.isSound(nowNs)
                 ? other.heard.promisedByNs()
                 : 0;
     }
 
-    /** Makes a line the server. If it was the standby, the next takes its place. */
+    /** Makes a line the server. */
     void sit(Line line, long nowNs) {
         if (server != null) {
-            hangUp(former);
+            Line.hangUp(former);
             former = server;
             formerUntilNs = nowNs + OVERLAP_NS;
-            failed = server.server();
+            backups.onFailed(server.server());
             left = server.address;
         }
-        if (standby != line) {
-            hangUp(standby);
-            hangUp(nextStandby);
-            nextStandby = null;
-            spare = null;
-        }
-        standby = nextStandby;
-        nextStandby = null;
-        if (standby != null) {
-            spare = nextIsSpare ? null : spare;
-            standby.pingAfresh(); // it stands by for another server now
-        }
+        backups.onSeated(line);
         server = line;
         lapsed = null;
         onPanel = false;
         line.pingAfresh();
-    }
-
-    /** Takes a line that has been dialled, or has answered. The standby that there is stays until {@link #settle} says. */
-    void standBy(Line line, boolean isSpare, long nowNs) {
-        failed = line.keys() != null ? "" : failed;
-        if (line == standby) {
-            return;
-        } else if (line != nextStandby) {
-            hangUp(nextStandby);
-            nextStandby = line;
-            nextIsSpare = isSpare;
-        }
-        nextReadyNs = line.keys() != null ? nowNs : Long.MAX_VALUE;
-        // One server keeps only one session.
-        if (standby == null
-                || (!nextIsSpare && (standby.keys() == null || standby.server().equals(line.server())))) {
-            promote();
-        }
-    }
-
-    /**
-     * Lets the next standby replace one that is not playing. While the server is silent, both are asked and the first to
-     * play stays. A spare that was dialled for nothing is left.
-     */
-    void settle(boolean hearsServer, long nowNs) {
-        if (nextStandby == null || standby == null || standby.heard.isSound(nowNs)) {
-            return;
-        }
-        boolean plays = nextStandby.heard.isSound(nowNs);
-        if (!hearsServer && !plays && nowNs - Timing.MAX_AGE_NS < nextReadyNs) {
-            nextStandby.hurry(nowNs);
-        } else if (nextStandby.keys() == null) {
-            return;
-        } else if (nextIsSpare && hearsServer && !nextStandby.isUnasked() && !standby.isInDoubt(nowNs)) {
-            hangUp(nextStandby);
-            nextStandby = null;
-        } else {
-            promote();
-        }
-    }
-
-    private void promote() {
-        if (nextIsSpare && standby != null) {
-            failed = standby.server();
-            spare = null;
-        }
-        hangUp(standby);
-        standby = nextStandby;
-        nextStandby = null;
-    }
-
-    boolean isTryingSpare() {
-        return nextStandby != null && nextIsSpare;
-    }
-
-    void setSpare(Reply.@Nullable Neighbour named) {
-        spare = named;
-    }
-
-    /**
-     * When to dial the spare: at once without a standby, and otherwise as late in a silence as its audio can still come
-     * in time.
-     */
-    long spareAtNs(long nowNs) {
-        if (spare == null || server == null || isTryingSpare() || spare.name().equals(server.server())) {
-            return Long.MAX_VALUE;
-        } else if (standby == null) {
-            return 0;
-        }
-        long atNs = lastToPlay(server).heard.lastChanceNs();
-        boolean isNew = !spare.name().equals(standby.server());
-        return isNew && !gate.jam.isOn(nowNs) && atNs > spareTriedNs ? atNs : Long.MAX_VALUE;
-    }
-
-    /** It is tried once in a silence, and stays the spare until it is the standby. */
-    Reply.@Nullable Neighbour trySpare(long nowNs) {
-        Reply.Neighbour tried = spare;
-        spare = standby == null ? null : spare;
-        spareTriedNs = nowNs;
-        return tried;
-    }
-
-    /**
-     * The server whose absence is to start a spare, or none if it is to play at once. On an unsteady link a silence is
-     * usually the link's, and the standby has been asked already.
-     */
-    String behindForSpare(Line seated, long nowNs) {
-        Line last = lastToPlay(seated);
-        return standby == null || (last.heard.isUnsteady() && !standby.isInDoubt(nowNs)) ? last.server() : "";
-    }
-
-    private Line lastToPlay(Line seated) {
-        return standby != null && standby.heard.lastChanceNs() > seated.heard.lastChanceNs() ? standby : seated;
     }
 
     /** Forgets a line that its server has ended, or that no longer answers. */
@@ -226,13 +103,9 @@ final class Lines {
             server = null;
         } else if (line == former) {
             former = null;
-        } else if (line == nextStandby) {
-            nextStandby = null;
-        } else if (line == standby) {
-            standby = nextStandby;
-            nextStandby = null;
-            failed = line.server();
-            if (server != null && standby == null) {
+        } else {
+            backups.drop(line);
+            if (server != null && standby() == null) {
                 server.pingSoon();
             }
         }
@@ -241,7 +114,7 @@ final class Lines {
     /** The last line that lapsed, once there is no other. Its server is the quickest way back after an outage. */
     @Nullable
     Line takeLapsed() {
-        Line last = server == null && standby == null ? lapsed : null;
+        Line last = server == null && standby() == null ? lapsed : null;
         lapsed = last == null ? lapsed : null;
         return last;
     }
@@ -267,7 +140,7 @@ final class Lines {
 
     /** One server has seen us at a new address, so the other must be shown it too. */
     void onNewAddress(Line challenger) {
-        Line other = challenger == server ? standby : server;
+        Line other = challenger == server ? standby() : server;
         if (other != null) {
             other.pingSoon();
         }
@@ -282,42 +155,45 @@ final class Lines {
     }
 
     void hangUpAll() {
-        forEach(Lines::hangUp);
+        backups.hangUpAll();
+        Line.hangUp(server);
+        Line.hangUp(former);
         server = null;
-        standby = null;
-        nextStandby = null;
         former = null;
     }
 
     /** Renews the leases, and returns when to call again. */
     long onTick(long nowNs) {
         if (former != null && nowNs >= formerUntilNs) {
-            hangUp(former);
+            Line.hangUp(former);
             former = null;
         }
-        dropIfDead(nextStandby, nowNs);
-        dropIfDead(standby, nowNs);
+        dropIfDead(backups.next(), nowNs);
+        dropIfDead(standby(), nowNs);
         dropIfDead(server, nowNs);
         long dueNs = former == null ? Long.MAX_VALUE : formerUntilNs;
         int repeats = gate.repeats.lags();
         if (server != null) {
             dueNs = Math.min(dueNs, tendServer(server, repeats, nowNs));
         }
-        if (standby != null) {
-            if (standby.isPingDue(nowNs)) {
-                String behind = server == null ? "" : server.server();
-                standby.ping(new Request.Ping(nowNs, false, repeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
-            }
-            dueNs = Math.min(dueNs, standby.onTick());
+        dueNs = Math.min(dueNs, tendStandby(standby(), repeats, nowNs));
+        return Math.min(dueNs, tendStandby(backups.next(), repeats, nowNs));
+    }
+
+    private long tendStandby(@Nullable Line line, int repeats, long nowNs) {
+        if (line == null) {
+            return Long.MAX_VALUE;
+        } else if (line.isPingDue(nowNs)) {
+            String behind = server == null ? "" : server.server();
+            line.ping(new Request.Ping(nowNs, false, repeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
         }
-        return nextStandby == null ? dueNs : Math.min(dueNs, nextStandby.onTick());
+        return line.onTick();
     }
 
     private long tendServer(Line line, int repeats, long nowNs) {
-        Line newest = newestStandby();
+        Line newest = backups.newest();
         if (newest != null && newest.unansweredNs(nowNs) >= STANDBY_SILENT_NS + 2 * gate.jam.waitNs(nowNs)) {
-            if (!failed.equals(newest.server())) {
-                failed = newest.server();
+            if (backups.onFailed(newest.server())) {
                 line.pingSoon();
             }
             newest = null;
@@ -335,7 +211,7 @@ final class Lines {
                     ? Line.Urgency.NEWS
                     : covered ? Line.Urgency.COVERED : Line.Urgency.USUAL;
             line.ping(
-                    new Request.Ping(nowNs, true, repeats, name, failed, reportedMs, reports.forPing(nowNs)),
+                    new Request.Ping(nowNs, true, repeats, name, backups.failed(), reportedMs, reports.forPing(nowNs)),
                     urgency,
                     nowNs);
         }
@@ -344,7 +220,7 @@ final class Lines {
 
     private void dropIfDead(@Nullable Line line, long nowNs) {
         if (line != null && (line.hasLapsed(nowNs) || line.hasWaitedInVain(nowNs))) {
-            hangUp(line);
+            Line.hangUp(line);
             lapsed = line == server || server == null ? line : lapsed;
             drop(line);
         }
@@ -361,12 +237,6 @@ final class Lines {
             if (line != null) {
                 action.accept(line);
             }
-        }
-    }
-
-    private static void hangUp(@Nullable Line line) {
-        if (line != null) {
-            line.send(new Request.Leave());
         }
     }
 }

@@ -167,7 +167,7 @@ public final class ListenerMachine implements Machine {
             }
         }
         hasSlept(); // after a sleep, no stamp can be made out
-        Line next = lines.nextStandby();
+        Line next = lines.backups.next();
         Line dialled = search.line() != null ? search.line() : next != null ? next : lines.standby();
         if (dialled != null && dialled.awaitsWelcomeFrom(from) && AudioCipher.mayBeFor(dialled.id, in)) {
             dialled.onAudio(nowNs);
@@ -261,7 +261,7 @@ public final class ListenerMachine implements Machine {
             search.onWelcome(line, joined);
         }
         if (joined == null) {
-            lines.standBy(line, false, nowNs);
+            lines.backups.add(line, false, nowNs);
         } else {
             sit(line, joined.generation(), nowNs);
             onAdvice(welcome.advice(), nowNs);
@@ -278,10 +278,10 @@ public final class ListenerMachine implements Machine {
     }
 
     private void onAdvice(Reply.Advice advice, long nowNs) {
-        Line newest = lines.newestStandby();
+        Line newest = lines.backups.newest();
         Reply.Neighbour named = advice.standby();
-        lines.setSpare(advice.spare());
-        if (named == null || (silentSinceNs != 0 && lines.isTryingSpare())) {
+        lines.backups.setSpare(advice.spare());
+        if (named == null || (silentSinceNs != 0 && lines.backups.isTryingSpare())) {
             return;
         }
         // Advice that was sent twice must not break off the handshake that it started.
@@ -293,10 +293,12 @@ public final class ListenerMachine implements Machine {
     /** Dials a standby for the server. Without one, the standby is to play at once. */
     private boolean dial(Reply.@Nullable Neighbour standby, boolean isSpare, long nowNs) {
         Line server = lines.server();
-        String behind = server == null ? "" : isSpare ? lines.behindForSpare(server, nowNs) : server.server();
+        String behind = server == null
+                ? ""
+                : isSpare ? lines.backups.behindForSpare(server, gate.isJammed(), nowNs) : server.server();
         Line dialled = standby == null ? null : search.dial(standby, behind, server == null ? 0 : server.rttNs());
         if (dialled != null) {
-            lines.standBy(dialled, isSpare, nowNs);
+            lines.backups.add(dialled, isSpare, nowNs);
         }
         return dialled != null;
     }
@@ -337,11 +339,7 @@ public final class ListenerMachine implements Machine {
 
     private long tend(long nowNs) {
         boolean moving = nowNs < moveUntilNs;
-        if (nowNs >= lines.spareAtNs(nowNs)) {
-            dial(lines.trySpare(nowNs), true, nowNs);
-        }
-        lines.settle(hears(lines.server(), nowNs), nowNs);
-        long nextNs = Math.min(lines.onTick(nowNs), lines.spareAtNs(nowNs));
+        long nextNs = Math.min(tendBackups(nowNs), lines.onTick(nowNs));
         Line lapsed = lines.takeLapsed();
         if (lapsed != null
                 && dial(new Reply.Neighbour(lapsed.server(), lapsed.address, Voucher.none()), false, nowNs)) {
@@ -380,6 +378,17 @@ public final class ListenerMachine implements Machine {
             tellOfSpeaker();
         }
         return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
+    }
+
+    /** Returns when the spare is next to be dialled. */
+    private long tendBackups(long nowNs) {
+        Line server = lines.server();
+        Backups backups = lines.backups;
+        if (server != null && nowNs >= backups.spareAtNs(server)) {
+            dial(backups.trySpare(nowNs), true, nowNs);
+        }
+        backups.settle(server != null && hears(server, nowNs) && !server.heard.isOverdue(nowNs), nowNs);
+        return server == null ? Long.MAX_VALUE : backups.spareAtNs(server);
     }
 
     /** Runs the failover, and returns when a promise next falls due. */

@@ -1,0 +1,176 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The servers behind a listener's own: its standby, and the spare, which it only knows of. The standby is replaced when
+ * the server names another, when it is used, or by the spare in a silence. Its successor is the <i>next</i> meanwhile.
+ */
+final class Backups {
+    private @Nullable Line standby;
+    private @Nullable Line next;
+    private Reply.@Nullable Neighbour spare;
+    private boolean nextIsSpare;
+    private long nextAnsweredNs;
+    private long spareTriedNs;
+    private String failed = "";
+
+    @Nullable
+    Line standby() {
+        return standby;
+    }
+
+    @Nullable
+    Line next() {
+        return next;
+    }
+
+    /** The standby that the server has named last. */
+    @Nullable
+    Line newest() {
+        return next != null && !nextIsSpare ? next : standby;
+    }
+
+    boolean isTryingSpare() {
+        return next != null && nextIsSpare;
+    }
+
+    /** The server that has just failed the listener, or empty. */
+    String failed() {
+        return failed;
+    }
+
+    /** Says whether that is news. */
+    boolean onFailed(String server) {
+        boolean news = !failed.equals(server);
+        failed = server;
+        return news;
+    }
+
+    void setSpare(Reply.@Nullable Neighbour named) {
+        spare = named;
+    }
+
+    /** Takes a line that has been dialled, or has answered. The standby that there is stays until {@link #settle} says. */
+    void add(Line line, boolean isSpare, long nowNs) {
+        failed = line.keys() != null ? "" : failed;
+        if (line == standby) {
+            return;
+        } else if (line != next) {
+            Line.hangUp(next);
+            next = line;
+            nextIsSpare = isSpare;
+        }
+        nextAnsweredNs = line.keys() != null ? nowNs : Long.MAX_VALUE;
+        // One server keeps only one session.
+        if (standby == null
+                || (!nextIsSpare && (standby.keys() == null || standby.server().equals(line.server())))) {
+            promote();
+        }
+    }
+
+    /**
+     * Lets the next replace a standby that is not playing. While the server is silent, both are asked and the first to
+     * play stays. A spare that was dialled for nothing is left.
+     */
+    void settle(boolean hearsServer, long nowNs) {
+        if (next == null || standby == null || standby.heard.isSound(nowNs)) {
+            return;
+        }
+        boolean answered = next.keys() != null;
+        if (!hearsServer && !next.heard.isSound(nowNs) && nowNs - Timing.MAX_AGE_NS < nextAnsweredNs) {
+            next.hurry(nowNs);
+        } else if (!answered && !next.isInDoubt(nowNs)) {
+            return;
+        } else if (nextIsSpare && hearsServer && !(answered && (next.isUnasked() || standby.isInDoubt(nowNs)))) {
+            Line.hangUp(next);
+            next = null;
+        } else if (answered) {
+            promote();
+        }
+    }
+
+    /**
+     * When to dial the spare: at once without a standby, and otherwise once in a silence, as late as its audio can still
+     * come in time.
+     */
+    long spareAtNs(Line server) {
+        if (spare == null || isTryingSpare() || spare.name().equals(server.server())) {
+            return Long.MAX_VALUE;
+        } else if (standby == null) {
+            return 0;
+        }
+        Line last = lastToPlay(server);
+        long atNs = last.heard.lastChanceNs();
+        if (last.heard.isUnsteady()) { // it is asked only once it has answered
+            atNs = Math.min(atNs, Math.max(last.heard.knockAtNs(), atNs - last.rttNs()));
+        }
+        return atNs > spareTriedNs && !spare.name().equals(standby.server()) ? atNs : Long.MAX_VALUE;
+    }
+
+    Reply.@Nullable Neighbour trySpare(long nowNs) {
+        Reply.Neighbour tried = spare;
+        spare = standby == null ? null : spare;
+        spareTriedNs = nowNs;
+        return tried;
+    }
+
+    /**
+     * The server whose absence is to start the spare, or none if it is to play at once. On an unsteady link or in a jam, a
+     * silence is usually not the server's fault.
+     */
+    String behindForSpare(Line server, boolean jammed, long nowNs) {
+        Line last = lastToPlay(server);
+        if (standby != null && !jammed && (!last.heard.isUnsteady() || standby.isInDoubt(nowNs))) {
+            return "";
+        }
+        return (last.isUnasked() ? server : last).server();
+    }
+
+    /** The listener has taken a seat. If that is at its standby, the next takes its place. */
+    void onSeated(Line server) {
+        if (server != standby) {
+            hangUpAll();
+            return;
+        }
+        standby = null;
+        promote();
+        if (standby != null) {
+            standby.pingAfresh(); // it stands by for another server now
+        }
+    }
+
+    void drop(Line line) {
+        if (line == next) {
+            next = null;
+        } else if (line == standby) {
+            standby = null;
+            promote();
+            failed = line.server();
+        }
+    }
+
+    void hangUpAll() {
+        Line.hangUp(standby);
+        Line.hangUp(next);
+        standby = null;
+        next = null;
+        spare = null;
+    }
+
+    private void promote() {
+        if (isTryingSpare()) {
+            failed = standby == null ? failed : standby.server();
+            spare = null;
+        }
+        Line.hangUp(standby);
+        standby = next;
+        next = null;
+    }
+
+    private Line lastToPlay(Line server) {
+        return standby != null && standby.heard.lastChanceNs() > server.heard.lastChanceNs() ? standby : server;
+    }
+}
