@@ -9,22 +9,33 @@ import com.stagecast.relay.protocol.wire.Timing;
  */
 final class AudioShare {
     /** With the door's answer, a join is some 9 datagrams, each dearer than audio. */
-    private static final int JOIN = 14;
+    private static final int JOIN = 12;
 
     /** Counted apart, since a new server gets thousands of them before it has listeners of its own. */
-    private static final int STANDBY = 8;
+    private static final int STANDBY = 6;
 
     /** A question and its answer, at a door and here. */
-    private static final int REFUSAL = 4;
+    private static final int REFUSAL = 3;
 
     /** As long as the load is measured over. */
     private static final long MEMORY_NS = 120 * Timing.MS;
 
     private double audio;
+    private double owed;
     private double joins;
 
     void onAudio(int datagrams) {
         audio += datagrams;
+    }
+
+    /** What the seated would be sent if their speaker talked, which stands in for what an edge sends them. */
+    void onOwed(int datagrams) {
+        owed += datagrams;
+    }
+
+    /** A server that has just started is busy with little else than these. */
+    void onReceived() {
+        joins++;
     }
 
     void onJoin() {
@@ -41,9 +52,11 @@ final class AudioShare {
 
     /** Returns the share, from 0 to 1, and lets this much time pass. */
     double next(long elapsedNs) {
-        double share = (audio + 1) / (audio + joins + 1);
+        double stays = Math.max(audio, owed);
+        double share = stays / (stays + joins + 1);
         double kept = Math.exp((double) -elapsedNs / MEMORY_NS);
         audio *= kept;
+        owed *= kept;
         joins *= kept;
         return share;
     }

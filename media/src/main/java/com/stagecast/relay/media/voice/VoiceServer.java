@@ -97,6 +97,7 @@ public final class VoiceServer implements Machine {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
+        pace.share.onReceived();
         mesh.onDatagram(from, datagram);
     }
 
@@ -117,6 +118,7 @@ public final class VoiceServer implements Machine {
     private void step(long nowNs) {
         int seated = seats.count(Seat.State.SEATED);
         double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
+        pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
         pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), remote.panel.sharedNs(), growth, nowNs);
         admission.step(nowNs);

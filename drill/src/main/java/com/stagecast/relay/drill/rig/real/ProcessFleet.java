@@ -42,6 +42,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     private static final int LIGHT_ROOMS = 100;
 
     private final Layout layout;
+    private final List<Node> firstNodes;
     private final Premises premises;
     private final LocalCluster cluster;
     private final long listeners;
@@ -68,6 +69,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
 
     public ProcessFleet(Scenario scenario, Layout layout, Premises premises) {
         this.layout = layout;
+        firstNodes = layout.nodes();
         this.premises = premises;
         cluster = new LocalCluster(premises.dir());
         listeners = listeners(scenario);
@@ -92,12 +94,18 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
                 .running(DrillNode.class);
     }
 
-    /** A heap that grows in a stampede stops its threads, for 20 µs a page on some virtual machines. */
+    /**
+     * A heap that grows in a stampede stops its threads, for 20 µs a page on some virtual machines. A server that is started
+     * in the show cannot wait to touch its heap first, and lets it grow as {@code stagecast node} does.
+     */
     private String[] heap(Node node) {
-        int mib = node.has(Role.DIRECTORY) ? 1024 : 512;
-        return isSpread() && (node.has(Role.VOICE) || node.has(Role.DIRECTORY))
-                ? new String[] {"-Xms" + mib + "m", "-XX:SoftMaxHeapSize=" + mib + "m", "-Xmx2g"}
-                : new String[0];
+        if (!isSpread() || !(node.has(Role.VOICE) || node.has(Role.DIRECTORY))) {
+            return new String[0];
+        }
+        String size = node.has(Role.DIRECTORY) ? "1g" : "512m";
+        return firstNodes.contains(node)
+                ? new String[] {"-Xms" + size, "-XX:SoftMaxHeapSize=" + size, "-Xmx2g"}
+                : new String[] {"-Xms16m", "-XX:-AlwaysPreTouch", "-XX:SoftMaxHeapSize=" + size, "-Xmx2g"};
     }
 
     private static boolean has(Scenario scenario, Fault.Kind kind) {
