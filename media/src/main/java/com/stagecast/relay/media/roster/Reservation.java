@@ -7,6 +7,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 /** The places that this server has taken on one other, which stands by for that many of its listeners. */
 public final class Reservation {
     final Link link;
+    final long madeNs;
     Node server;
     int listeners;
     boolean lost;
@@ -16,7 +17,8 @@ public final class Reservation {
 
     private final int session;
 
-    Reservation(Link link, Node server) {
+    Reservation(Link link, Node server, long nowNs) {
+        madeNs = nowNs;
         this.link = link;
         this.server = server;
         session = link.sessions();

@@ -34,6 +34,9 @@ public final class Standbys {
     /** Seats are looked at in batches, so that pace is kept over this long. */
     private static final long ROUND_NS = 40 * EVEN_OUT_NS;
 
+    /** A server that starts in a rush has the only free seats, and needs its first seconds to fill them. */
+    private static final long WARM_NS = 3 * Timing.SECOND;
+
     /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
     private static final double UNEVEN = 1.125;
 
@@ -153,7 +156,7 @@ public final class Standbys {
         for (Link link : mesh.links(Role.VOICE)) {
             Node server = mesh.catalog().node(link.node());
             if (link.isDialed() && server != null && isFit(link, server)) {
-                byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server));
+                byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server, env.nowNs()));
             }
         }
         candidates = byServer.values().stream().filter(each -> !each.lost).toList();
@@ -195,6 +198,10 @@ public final class Standbys {
         double fullShare = (double) peers.seats() / seatsOf(candidates);
         List<Reservation> wanted =
                 prefer(candidates, each -> !each.server.name().equals(avoid));
+        if (peers.isBusy()) {
+            long nowNs = env.nowNs();
+            wanted = prefer(wanted, each -> nowNs - each.madeNs > WARM_NS);
+        }
         wanted = prefer(wanted, each -> each.shareWith(0) < fullShare);
         return Collections.min(ofRoom(room, wanted), Comparator.comparingDouble(each -> each.shareWith(1)));
     }
