@@ -53,6 +53,20 @@ class RejoinTest {
     }
 
     @Test
+    void aServerThatIsBusyWithItsOwnStartIsNotFull() {
+        Show show = new Show(1, 2, 1);
+        SimNode first = show.serverOf(show.seat(20, 20).getFirst());
+        List<SimNode> servers = show.nodes(Role.VOICE, 0);
+        SimNode starting = servers.get(1 - servers.indexOf(first));
+        starting.process().setLoad(1);
+        show.run(2000);
+
+        List<Phone> crowd = show.seat(200, 20);
+
+        assertThat(crowd).anyMatch(phone -> show.serverOf(phone).equals(starting));
+    }
+
+    @Test
     void anEmptyServerDrawsNoMoreOfACrowdThanTheOthers() {
         Show show = new Show(Scale.of(1, 3, 3000), 1);
         SimNode empty = show.nodes(Role.VOICE, 0).getFirst();
