@@ -31,10 +31,11 @@ final class Panel {
          * Where both directions share a queue, news of its growth is held up by it. How much longer that news took than the
          * member's last calm report is then the fresher measure.
          */
-        void onReport(int ms, long transitNs, long lagNs) {
+        void onReport(int ms, long transitNs, long onTimeNs) {
             boolean calm = ms * Timing.MS < Pace.USUAL_QUEUE_NS / 3;
             usualTransitNs = calm ? transitNs : Math.min(usualTransitNs, transitNs);
-            queueMs = Math.clamp((transitNs - usualTransitNs - lagNs) / Timing.MS, ms, Integer.MAX_VALUE);
+            long heldUpNs = Math.min(transitNs - usualTransitNs, onTimeNs);
+            queueMs = Math.clamp(heldUpNs / Timing.MS, ms, Integer.MAX_VALUE);
         }
     }
 
@@ -51,16 +52,16 @@ final class Panel {
      * Takes a listener's report if it is a member or now becomes one, and says whether it is.
      *
      * @param transitNs from its sending by the listener's clock to its arrival by ours
-     * @param lagNs how much of that may have been spent in this server
+     * @param onTimeNs for how long this server has been on time. Before that, the report may have waited in its socket
      */
-    boolean onReport(Object listener, boolean wasDrawn, int ms, long transitNs, long lagNs) {
+    boolean onReport(Object listener, boolean wasDrawn, int ms, long transitNs, long onTimeNs) {
         if (members.size() == SIZE && !members.containsKey(listener)) {
             if (!wasDrawn) {
                 return false;
             }
             members.remove(members.keySet().iterator().next());
         }
-        members.computeIfAbsent(listener, _ -> new Member()).onReport(ms, transitNs, lagNs);
+        members.computeIfAbsent(listener, _ -> new Member()).onReport(ms, transitNs, onTimeNs);
         count();
         return true;
     }

@@ -58,6 +58,7 @@ final class RemoteListeners implements Guests {
     private final Long2ObjectLinkedOpenHashMap<Farewell> farewells = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
     private long steppedNs;
+    private long lateNs;
     private long backlogUntilNs;
 
     private static final class Farewell {
@@ -92,6 +93,7 @@ final class RemoteListeners implements Guests {
         this.door = door;
         addressChecks = new AddressChecks(env.random());
         steppedNs = env.nowNs();
+        lateNs = steppedNs;
     }
 
     @Override
@@ -162,6 +164,11 @@ final class RemoteListeners implements Guests {
         return nowNs - steppedNs > STALL_NS || nowNs < backlogUntilNs;
     }
 
+    /** For how long it has neither stood still nor been behind. */
+    long onTimeNs(long nowNs) {
+        return Pace.isLate(nowNs - steppedNs) || pace.isBehind() ? 0 : nowNs - lateNs;
+    }
+
     /** The catalog's copy of a node's name, which thousands of seats can share. */
     String nameOf(String node, String ifUnknown) {
         Node known = catalog.node(node);
@@ -170,6 +177,7 @@ final class RemoteListeners implements Guests {
 
     void step(long nowNs) {
         backlogUntilNs = nowNs - steppedNs > STALL_NS ? nowNs + BACKLOG_NS : backlogUntilNs;
+        lateNs = nowNs - onTimeNs(nowNs);
         steppedNs = nowNs;
         while (!farewells.isEmpty() && farewells.get(farewells.firstLongKey()).untilNs <= nowNs) {
             farewells.removeFirst();

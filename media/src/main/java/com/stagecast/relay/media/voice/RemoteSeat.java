@@ -209,7 +209,7 @@ final class RemoteSeat extends Seat {
         }
         boolean onPanel = state() == State.SEATED
                 && server.panel.onReport(
-                        this, drawnForPanel, ping.strainMs(), nowNs - ping.askedNs(), server.pace.lagNs());
+                        this, drawnForPanel, ping.strainMs(), nowNs - ping.askedNs(), server.onTimeNs(nowNs));
         drawnForPanel = false;
         server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
     }

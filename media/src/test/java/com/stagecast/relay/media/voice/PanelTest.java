@@ -42,8 +42,8 @@ class PanelTest {
     void reportsThatAQueueHasHeldUpShowHowLongItIsByNow() {
         reportAll(0, 5000, 0);
 
-        reportAll(30, 5070, 0);
-        reportAll(30, 5110, 0);
+        reportAll(30, 5070, 1000);
+        reportAll(30, 5110, 1000);
 
         assertThat(panel.sharedNs()).isEqualTo(110 * Timing.MS);
     }
@@ -52,16 +52,16 @@ class PanelTest {
     void reportsThatOnlyTheServerHasHeldUpShowNoQueue() {
         reportAll(0, 5000, 0);
 
-        reportAll(0, 5200, 0);
+        reportAll(0, 5200, 1000);
         assertThat(panel.sharedNs()).isZero();
 
-        reportAll(30, 5400, 200);
+        reportAll(30, 5400, 10);
         assertThat(panel.sharedNs()).isEqualTo(30 * Timing.MS);
     }
 
-    private void reportAll(int ms, long transitMs, long lagMs) {
+    private void reportAll(int ms, long transitMs, long onTimeMs) {
         IntStream.range(0, 24)
-                .forEach(listener -> panel.onReport(listener, false, ms, transitMs * Timing.MS, lagMs * Timing.MS));
+                .forEach(listener -> panel.onReport(listener, false, ms, transitMs * Timing.MS, onTimeMs * Timing.MS));
     }
 
     private void report(int from, int to, int ms) {

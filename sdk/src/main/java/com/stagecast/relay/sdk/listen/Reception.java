@@ -50,6 +50,7 @@ final class Reception {
     private long queueNs;
     private long longestQueueNs;
     private double lostShare;
+    private double lostShareBefore; // the last run of losses
     private boolean playing;
     private boolean feedAlive = true;
     private boolean busy;
@@ -138,10 +139,11 @@ final class Reception {
         return holdNs;
     }
 
-    /** How long its audio waits on the way. Loss counts too, since a shallow queue shows as nothing else. */
+    /** How long its audio waits on the way. A shallow queue shows mostly as loss, so with loss the wait counts double. */
     int strainMs() {
-        long fromLossMs = isLosing() ? Request.MOST_STRAIN_FROM_LOSS_MS : 0;
-        return (int) Math.min(Short.MAX_VALUE, Math.max(queueNs / Timing.MS, fromLossMs));
+        long queueMs = queueNs / Timing.MS;
+        long ms = isLosing() ? Math.max(2 * queueMs, Request.MOST_STRAIN_FROM_LOSS_MS) : queueMs;
+        return (int) Math.min(Short.MAX_VALUE, ms);
     }
 
     /** A server that has just seated us is waited for until then. */
@@ -174,6 +176,7 @@ final class Reception {
             // One run of losses is usually a burst on the listener's own link.
             flawedUntilNs = nowNs - missedNs < Timing.MAX_AGE_NS ? nowNs + FLAW_NS : 0;
             missedNs = nowNs;
+            lostShareBefore = lostShare;
             lostShare += (1 - lostShare) * (double) Math.min(missed, LOSS_FRAMES / 4) / LOSS_FRAMES;
         }
         lostShare -= lostShare * Math.min(Math.max(1, came), LOSS_FRAMES) / LOSS_FRAMES;
@@ -192,6 +195,8 @@ final class Reception {
      */
     void onAudio(AudioHead head, long datagramStampUs, boolean inTime, boolean lossy, long rttNs, long nowNs) {
         if (datagramStampUs <= stampUs) {
+            boolean wasTakenForLost = datagramStampUs < stampUs && audioNs == missedNs;
+            lostShare = wasTakenForLost ? Math.min(lostShare, lostShareBefore) : lostShare;
             return;
         }
         measureQueue(nowNs - datagramStampUs * 1000, nowNs - audioNs);
