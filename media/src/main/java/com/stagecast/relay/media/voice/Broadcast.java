@@ -93,7 +93,7 @@ final class Broadcast {
         wave.plays = true;
         wave.next = backlog.firstSince(sinceNs);
         playing.add(wave);
-        fanOut.enqueue(wave, nowNs);
+        fanOut.enqueueFirst(wave, nowNs);
     }
 
     /** Ends that, except for those who have asked for cover meanwhile, or whom their server has forgotten. */

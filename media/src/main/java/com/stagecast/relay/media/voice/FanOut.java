@@ -9,7 +9,7 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /** Sends the waves that are due, a slice at a time. Each wave is queued at most once, which bounds the queues. */
 final class FanOut {
@@ -28,7 +28,7 @@ final class FanOut {
     final Pace pace;
 
     private final Env env;
-    private final Queue<Wave> due = new ArrayDeque<>();
+    private final Deque<Wave> due = new ArrayDeque<>();
     private final AudioCipher cipher = new AudioCipher();
     private final Writer body = new Writer();
     private final FramePacker packer = new FramePacker();
@@ -57,6 +57,15 @@ final class FanOut {
             wave.queued = true;
             wave.queuedNs = nowNs;
             due.add(wave);
+        }
+    }
+
+    /** For listeners who have waited already. The wave takes the age of those that it passes, so the first is the oldest. */
+    void enqueueFirst(Wave wave, long nowNs) {
+        if (!wave.queued) {
+            wave.queued = true;
+            wave.queuedNs = nowNs - longestWaitNs(nowNs);
+            due.addFirst(wave);
         }
     }
 
