@@ -51,6 +51,7 @@ public final class Peers {
     private int seatsOwed;
     private int room = Integer.MAX_VALUE;
     private boolean busy;
+    private boolean overworked;
     private int inheritance;
     private long reportAtNs;
     private boolean stale = true;
@@ -104,6 +105,11 @@ public final class Peers {
     public void setRoom(int listeners, boolean isBusy) {
         room = listeners;
         busy = isBusy;
+    }
+
+    /** Takes note of whether the processor lacks the time for what this server would inherit. */
+    public void setOverworked(boolean isOverworked) {
+        overworked = isOverworked;
     }
 
     /** The servers that can take a listener: by a join, or else by a ticket. */
@@ -172,14 +178,25 @@ public final class Peers {
         return seats;
     }
 
-    boolean isOverfull() {
-        return seatsTaken > seats;
-    }
-
     boolean isBusy() {
         return busy;
     }
 
+    /**
+     * How many of the cell's listeners another server should take over, so that those like this one have their reserve
+     * again: of seats, or of time. For the sake of time it takes no more than makes it as full as they are.
+     */
+    double reliefFrom(Node other) {
+        int spare = overworked || seatsTaken > seats ? seatsToSpare(other.name()) : 0;
+        if (seatsTaken > seats || spare <= 0) {
+            return spare;
+        }
+        int taken = other.seats() - spare;
+        double level = (double) seatsTaken * other.seats() / seats;
+        return level > Standbys.UNEVEN * (taken + 1) ? level - taken : 0;
+    }
+
+    /** 0 if it is busy, however few sit there. */
     int seatsToSpare(String name) {
         Report report = reports.get(name);
         Node node = mesh.catalog().node(name);

@@ -38,7 +38,7 @@ public final class Standbys {
     private static final long WARM_NS = 3 * Timing.SECOND;
 
     /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
-    private static final double UNEVEN = 1.125;
+    static final double UNEVEN = 1.125;
 
     private final Env env;
     private final Mesh mesh;
@@ -129,17 +129,16 @@ public final class Standbys {
     }
 
     /**
-     * Whether a listener should now move to its standby, because this server has more listeners than seats. That frees
-     * the reserve for the next loss. The chance is such that one ping from everybody in the cell fills the standby once.
+     * Whether a listener should now move to its standby, to free this server's reserve for the next loss. The chance
+     * is such that one ping from everybody in the cell fills the standby once.
      */
     public boolean shouldMove(Claim claim) {
         Reservation standby = claim.standby;
-        return standby != null
-                && !standby.lost
-                && peers.isOverfull()
-                && !peers.isBusy()
-                && env.random().nextDouble() * standby.listeners * candidates.size()
-                        < peers.seatsToSpare(standby.server.name());
+        return standby != null && !standby.lost && isChosen(peers.reliefFrom(standby.server), standby);
+    }
+
+    private boolean isChosen(double wanted, Reservation standby) {
+        return wanted > 0 && env.random().nextDouble() * standby.listeners * candidates.size() < wanted;
     }
 
     /** Looks at the other servers, and says whether one that stood by for somebody has just been lost. */
@@ -179,9 +178,11 @@ public final class Standbys {
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
-        Reservation best = nowNs < evenOutAtNs || (peers.isBusy() && held.preferred)
-                ? null
-                : best(claim.seat().room(), avoid);
+        Reservation best = nowNs < evenOutAtNs ? null : best(claim.seat().room(), avoid);
+        if (best != null && held.preferred && peers.isBusy() && peers.seatsToSpare(best.server.name()) <= 0) {
+            evenOutAtNs = nowNs + ROUND_NS;
+            return null; // The handshake is the other's work, so a busy server may still name one that has time.
+        }
         if (best == null || (held.preferred && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
             return null;
         }

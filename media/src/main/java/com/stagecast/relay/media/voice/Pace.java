@@ -42,6 +42,9 @@ public final class Pace {
     /** Leaves time for the claims and handshakes that a lost neighbour brings with its listeners. */
     private static final double ADMIT_BELOW_LOAD = 0.8;
 
+    /** Above this, a backlog hardly drains. */
+    private static final double NO_SLACK_LOAD = (ADMIT_BELOW_LOAD + FULL_LOAD) / 2;
+
     /** Longer than a pause for breath, in which any server is idle. */
     private static final long MEMORY_NS = 3 * Timing.SECOND;
 
@@ -75,6 +78,7 @@ public final class Pace {
     Pace(Counters counters, VoiceOptions options) {
         leastStep = Math.max(1, options.framesPerDatagram());
         usualStep = options.framesPerDatagram() == 0 ? USUAL_FRAMES : leastStep;
+        step = leastStep;
         gauge = counters.get("frames_per_datagram");
         overruns = counters.get("network_overruns_total");
         setStep(leastStep);
@@ -127,6 +131,11 @@ public final class Pace {
     /** Whether a newcomer would harm those who are seated, now or after the loss of a machine. */
     boolean isFull() {
         return nowNs < fullUntilNs;
+    }
+
+    /** Whether so many times the listeners would force a larger bundle than the usual one. */
+    boolean lacksTimeFor(double growth) {
+        return loadAt(usualStep) * growth > NO_SLACK_LOAD;
     }
 
     /** Whether audio is late just now, so that a join should wait its turn. */
@@ -184,7 +193,7 @@ public final class Pace {
         if (nowNs == raisedNs || nowNs - roundNs >= ROUND_NS) {
             endRound(queueNs);
         }
-        if (sheds() || (step == MOST_FRAMES && isCongested()) || leastLoad() * growth > ADMIT_BELOW_LOAD) {
+        if (sheds() || (step == MOST_FRAMES && isCongested()) || loadAt(MOST_FRAMES) * growth > ADMIT_BELOW_LOAD) {
             // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
             // A calm network may only mean that a neighbour has shed for both.
             long longestNs = wasCongested() ? NETWORK_MEMORY_NS : MEMORY_NS;
@@ -195,20 +204,23 @@ public final class Pace {
     private int wanted(long queueNs) {
         // What is draining needs no help. One long wait may be a hiccup, which a server with slack makes up.
         long queueExcessNs = queueNs < lastQueueNs ? 0 : queueNs - USUAL_QUEUE_NS;
-        boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && load > (ADMIT_BELOW_LOAD + FULL_LOAD) / 2;
+        boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && load > NO_SLACK_LOAD;
         long waitExcessNs = waitNs < lastWaitNs ? 0 : (hasNoSlack ? waitNs : lastWaitNs) - USUAL_WAIT_NS;
         if (step >= MOST_FRAMES) {
             // Loss alone sheds nothing: it may be this server's own fault, or that of every phone.
             boolean queued = queueExcessNs > 0 && queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS;
-            boolean behind = waitExcessNs > 0 && load > FULL_LOAD;
+            boolean behind = waitExcessNs > 0 && load > FULL_LOAD && audioLoad > EASY_LOAD;
             return Math.min(LAST_STEP, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
         } else if (queueExcessNs > 0) {
             return MOST_FRAMES; // the network's queue is reported late, and has grown meanwhile
         } else if (waitExcessNs > 0) {
             return Math.min(MOST_FRAMES, step + steps(waitExcessNs));
         }
-        boolean isShort =
-                (step < usualStep && cpu > TIGHT_LOAD) || (usualStep >= USUAL_FRAMES && rush && cpu > EASY_LOAD);
+        // On a full core a lag never drains, however slight.
+        boolean isStuck = step >= USUAL_FRAMES && load > FULL_LOAD && waitNs >= lastWaitNs && lagNs() > 0;
+        boolean isShort = isStuck
+                || (step < usualStep && cpu > TIGHT_LOAD)
+                || (usualStep >= USUAL_FRAMES && rush && cpu > EASY_LOAD);
         return isShort ? step + 1 : step;
     }
 
@@ -228,9 +240,9 @@ public final class Pace {
         return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * ROUND_NS;
     }
 
-    /** What the audio's load would be with as many frames in a datagram as may be, and as fit. */
-    private double leastLoad() {
-        return audioLoad * cost(MOST_FRAMES) / cost(Math.min(step, MOST_FRAMES));
+    /** What the audio's load would be at a step that sheds nothing. */
+    private double loadAt(int at) {
+        return audioLoad * cost(at) / cost(framesPerDatagram());
     }
 
     /** Datagrams for each frame that is spoken, at a step. */
@@ -263,7 +275,11 @@ public final class Pace {
         roundNs = nowNs;
     }
 
+    /** The load is restated for the new step. Or a backlog from before it would count against it, and shed frames. */
     private void setStep(int next) {
+        double change = audioLoad * (cost(Math.min(next, MOST_FRAMES)) / cost(framesPerDatagram()) - 1);
+        load += change;
+        audioLoad += change;
         step = next;
         calmSinceNs = nowNs;
         gauge.set(Math.min(step, MOST_FRAMES));

@@ -129,6 +129,7 @@ public final class VoiceServer implements Machine {
         boolean fed = audiences.isAnyFeedAlive();
         roster.setFeedAlive(fed);
         roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested());
+        roster.peers().setOverworked(pace.lacksTimeFor(growth));
         boolean hasListeners = seated + seats.count(Seat.State.STANDING_BY) > 0;
         absences.state(
                 hasListeners,

@@ -33,6 +33,32 @@ class NearCapacityTest {
         assertThat(show.phones).allMatch(phone -> phone.machine.standby() != null);
     }
 
+    /** None is above its seats, but each lacks the time for a second loss. */
+    @Test
+    void busySurvivorsHandListenersToAServerThatComesBackEmpty() {
+        Show show = new Show(Scale.of(1, 4, 2 * LISTENERS_EACH), 1);
+        SimNode restarted = show.nodes(Role.VOICE, 0).getLast();
+        show.kill(restarted);
+        show.run(1000);
+        for (int n = 0; n < 3 * LISTENERS_EACH; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 4 + n % 17);
+        }
+        List<SimNode> survivors = show.nodes(Role.VOICE, 0).subList(0, 3);
+        survivors.forEach(server -> server.process().setLoad(1));
+        show.run(3500);
+        survivors.forEach(server -> new Core(show, server, COST_NS));
+        show.run(1000);
+        show.phones.forEach(Phone::startCounting);
+
+        show.cluster.fleet().start(restarted.node());
+        show.run(9000);
+
+        assertThat(restarted.process().counters().get("listeners").value())
+                .isBetween(LISTENERS_EACH * 3L / 8, LISTENERS_EACH * 3L / 4);
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
+        assertThat(show.mostMissed()).isZero();
+    }
+
     /** They need four frames before the loss. If their own listeners asked for cover too, no bundle would be enough. */
     @Test
     void serversThatAreAlreadyShortOfCpuTakeALostOnesListenersWithoutTopplingEachOther() {
