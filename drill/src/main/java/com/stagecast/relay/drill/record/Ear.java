@@ -351,8 +351,9 @@ public final class Ear {
             tally.count(Key.HALF_JOINS, nowNs, who + " played audio, though its join was not acknowledged");
         }
         Wait.Kind kind = waitsAs;
-        boolean neverHeard =
-                !heard && script.speechNs(startNs, nowNs) - programme.faultyNs(startNs, nowNs) >= NEVER_HEARD_NS;
+        // Bursts are no excuse here: counted in packets, they last the longer, the less a client sends.
+        boolean neverHeard = !heard
+                && calmSpeechNs(startNs, nowNs) - link.stalledNs(startNs, nowNs, this::calmSpeechNs) >= NEVER_HEARD_NS;
         if (kind == Wait.Kind.OVERLOAD) {
             tally.overloadEndedNs = Math.max(tally.overloadEndedNs, nowNs);
         } else if (neverHeard) {
@@ -362,6 +363,10 @@ public final class Ear {
         }
         long fromNs = Math.min(nowNs, startNs + link.outageNs(startNs, nowNs));
         addWait(kind, who, fromNs, nowNs, Math.max(0, Math.min(seatedNs, nowNs) - fromNs), heard);
+    }
+
+    private long calmSpeechNs(long fromNs, long toNs) {
+        return Math.max(0, script.speechNs(fromNs, toNs) - programme.faultyNs(fromNs, toNs));
     }
 
     private void addWait(Wait.Kind kind, Who waiter, long fromNs, long toNs, long unseatedNs, boolean heard) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.record;
 import com.stagecast.relay.drill.programme.Script;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 
 /**
  * What one listener's own link and device have done to it, from the link model's record. Time in a burst or a stall is
@@ -15,6 +16,7 @@ public final class OwnLink {
     private boolean hasHistory;
 
     private final Outages outages = new Outages();
+    private final Outages stalls = new Outages();
 
     /** When each change of address made itself felt, until a frame from after it is played. */
     private final List<Long> addressChangesNs = new ArrayList<>();
@@ -38,6 +40,7 @@ public final class OwnLink {
     public void onStall(long fromNs, long untilNs) {
         hasHistory = true;
         outages.add(fromNs, untilNs);
+        stalls.add(fromNs, untilNs);
         if (fromNs > stallUntilNs) {
             earlierStallUntilNs = stallUntilNs;
             stallFromNs = fromNs;
@@ -100,6 +103,11 @@ public final class OwnLink {
         return outages.sumNs(fromNs, toNs, (startNs, endNs) -> script.speechNs(startNs - latencyNs, endNs - latencyNs));
     }
 
+    /** Measures each stall and freeze since the last frame of speech, and gives the sum. */
+    long stalledNs(long fromNs, long toNs, LongBinaryOperator measure) {
+        return stalls.sumNs(fromNs, toNs, measure);
+    }
+
     void onSpeech(long captureNs, long nowNs) {
         framesInThisDatagram++;
         lostFrames = 0;
@@ -107,6 +115,7 @@ public final class OwnLink {
             return;
         }
         outages.forgetBefore(nowNs);
+        stalls.forgetBefore(nowNs);
         while (!addressChangesNs.isEmpty() && addressChangesNs.getFirst() <= captureNs) {
             addressChangesNs.removeFirst();
         }

@@ -33,6 +33,16 @@ class OwnLinkTest {
     }
 
     @Test
+    void onlyAStallExcusesAListenerThatNeverHeard() {
+        Broadcast run = new Broadcast(3, "");
+        run.join(false).link().onStall(SECOND, 8 * SECOND);
+        run.join(false).link().onStall(SECOND, 3 * SECOND);
+        run.join(false).link().onBurst(SECOND, 8 * SECOND);
+
+        assertThat(run.judge().details()).containsEntry("listeners_never_heard", 2.0);
+    }
+
+    @Test
     void aStallInTheSpeakersPauseIsNotTakenOffTwice() {
         Broadcast run = new Broadcast(1, PAUSES);
         Ear ear = run.seat();
