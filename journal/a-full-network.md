@@ -68,7 +68,7 @@ At six frames audio is held for 100 ms, which misses the goal of 65 ms and keeps
 With [one controller](roll-call.md#one-controller), `network-overload` failed 7 of 50 seeds. The gaps all came in the first second. The queue grew by 1.1 ms each millisecond, and a report crossed it twice: as audio, and as a ping.
 So the panel said 62 ms when it stood at 340, and what it said rose by only 20 to 40 ms a round. That is hardly faster than on a network with nine tenths of the need, so no rule on the reports' slope can tell the two apart.
 
-The ping's own delay is fresh. The panel now takes how much longer a report took than the member's last calm one, less the server's own lag, if that is more than the report says. Where only the way down is queued, reports are prompt anyway.
+The ping's own delay is fresh. The panel now takes how much longer a report took than the member's last calm one, if that is more than the report says. It counts no time from before the server was last late. Where only the way down is queued, reports are prompt anyway.
 
 | The first 3.5 s, 18 seeds | Worst gap, median and most | Runs over 500 ms |
 |---|---|---|
@@ -79,6 +79,27 @@ The ping's own delay is fresh. The panel now takes how much longer a report took
 
 The newcomers had another cause. Two servers do not share a queue fairly: one shed three frames in four for ten seconds, while the other saw calm, stepped down to five frames and let 16 in.
 A server stays full for as long as it has been, which was at most 3 s. After congestion it is now at most 12 s. The price is that newcomers wait that long after a long overload. The unfairness remains.
+
+All 50 seeds then passed, with gaps of up to 422 ms.
+
+We blamed this change when a server took its own pause for a full network. The trace showed otherwise: its two datagrams of catch-up had overtaken each other, and most of the panel reported that as loss. An overtaken datagram now takes its loss back.
+
+## Shallow queues are still missed
+
+The same scenario with a shorter queue, for 11.5 s. Each cell has the least and the most of six seeds' worst gaps, and each row is one change to the first.
+
+| | Queue of 100 ms | 250 ms |
+|---|---|---|
+| Before | 1.3 to 4.3 s | 487 to 651 ms |
+| Step down half as fast | 1.5 to 3.3 | 501 to 984 |
+| Step down only below 20 ms of queue | 1.7 to 3.4 | 422 to 618 |
+| Stagger the waves while shedding, and ask for repairs less and less often | 1.4 to 2.4 | 415 to 635 |
+| Count a queue double while it loses frames, and ask less and less often | 1.1 to 1.4 | not run |
+| **Count it double** | 1.1 to 3.0 | 524 to 767 |
+
+Only trying a lower step shows whether there is room. A shallow queue answers with loss, and at 160 ms between datagrams three lost in a row break the promise for somebody among 1,000.
+A listener with a hole also asks 33 times a second until its server says that it is busy, which is twice its audio. Asking less and less often helps here, but phones then concealed 4 to 13% more, so we left it.
+Not tried: a shorter cycle when bytes are short, such as one frame in four.
 
 ## One slow server is no jam
 

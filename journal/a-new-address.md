@@ -33,6 +33,8 @@ Any challenge explains the silence: the server is given time for its proof, and 
 | Standbys' share there, median and worst | 1.4%, 1.7% (10 seeds) | 0.09%, 0.35% (30 seeds) |
 | The gap in `far-address-change` | 501 ms | 513 |
 
+Once listeners also dialled a spare in a long silence, that share was 0.4% at the median and 0.7% at worst, in 50 seeds.
+
 ## Wrong guesses
 
 We thought a datagram with no answer too cheap to matter. Sent exactly with the request for cover, it reached a paused server from every near listener, just before their standbys' audio reached them; it now waits 12 ms more.
