@@ -35,6 +35,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A standby is a reservation](reserve.md)
 - [Who notices that a voice server is gone](failover.md)
 - [A failover that does not wait for the listener](roll-call.md)
+- [A second loss, and a standby that has failed unseen](spare.md)
 - [The roll call on real processes](failover-on-real-processes.md)
 - [Repeating frames against resending them](last-mile-loss.md)
 - [When asking for help is the overload](overload-at-the-last-hop.md)

@@ -35,7 +35,6 @@ public final class Absences {
     private final Env env;
     private final Mesh mesh;
     private final String self;
-    private final long startedNs;
     private final Map<Link, Call> calls = new LinkedHashMap<>();
     private final Map<String, Absence> absent = new LinkedHashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -61,6 +60,7 @@ public final class Absences {
     /** A bridge's newest call. */
     private static final class Call {
         final Map<String, Long> owedSinceNs = new LinkedHashMap<>();
+        long firstNs;
         long heardNs;
         long delayNs;
     }
@@ -68,12 +68,11 @@ public final class Absences {
     /** When the bridges first agreed on it, and last did. */
     private static final class Absence {
         final long firstNs;
-        final int sessions;
         long lastNs;
         boolean told;
+        boolean restarted;
 
-        Absence(long firstNs, int sessions) {
-            this.sessions = sessions;
+        Absence(long firstNs) {
             this.firstNs = firstNs;
         }
 
@@ -87,7 +86,6 @@ public final class Absences {
         this.env = env;
         this.mesh = mesh;
         this.self = self;
-        startedNs = env.nowNs();
         mesh.on(Topic.ROLL, this::onCall);
     }
 
@@ -124,15 +122,13 @@ public final class Absences {
      * What this server answers from now on.
      *
      * @param cellHasListeners if not, it soon leaves the roll, so that an idle cell calls none. An empty server attends
-     *     too, since it may be named as a standby, but only once every peer can tell that it has restarted
+     *     too, since it may be named as a standby
      * @param hasFeed if not, it stays silent
      * @param newLagNs how much longer than usual it is to be waited for
      * @param newHoldNs how long it may keep a frame before that lag
      */
-    public void state(boolean hasListeners, boolean cellHasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
-        boolean needed = hasListeners
-                || (cellHasListeners && env.nowNs() - startedNs > Timing.SECOND)
-                || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
+    public void state(boolean cellHasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
+        boolean needed = cellHasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
         attendsUntilNs = needed ? env.nowNs() + STAY_ON_ROLL_NS : attendsUntilNs;
         attends = env.nowNs() < attendsUntilNs;
         fed = hasFeed;
@@ -166,12 +162,20 @@ public final class Absences {
         answer(bridge, calledUs);
         Call call = calls.computeIfAbsent(bridge, _ -> new Call());
         call.heardNs = env.nowNs();
+        call.firstNs = call.firstNs == 0 ? call.heardNs : call.firstNs;
         call.delayNs =
                 bridge.clock().isKnown() ? call.heardNs - bridge.clock().earliestLocalNs(calledUs, call.heardNs) : 0;
         call.owedSinceNs.clear();
         while (in.remaining() > 0) {
-            call.owedSinceNs.put(in.text(), call.heardNs - RollCall.readNs(in));
-            hasNews = true;
+            String server = in.text();
+            long owedNs = RollCall.readNs(in);
+            Absence absence = absent.get(server);
+            if (owedNs > 0) {
+                call.owedSinceNs.put(server, call.heardNs - owedNs);
+                hasNews = true;
+            } else if (absence != null) {
+                absence.restarted = true;
+            }
         }
     }
 
@@ -185,40 +189,38 @@ public final class Absences {
         }
     }
 
-    /** A server that starts dials its peers as soon as it has heard from a bridge. */
-    private int sessionsWith(String server) {
-        return mesh.links(Role.VOICE).stream()
-                .filter(link -> link.node().equals(server))
-                .mapToInt(Link::sessions)
-                .sum();
+    /** Those whom no believable bridge vouches for. One that came after a server had gone has never heard of it. */
+    private Map<String, Long> agreed(long nowNs) {
+        List<Call> believed = calls.values().stream()
+                .filter(call -> nowNs - call.heardNs < 2 * RollCall.INTERVAL_NS && !call.owedSinceNs.containsKey(self))
+                .toList();
+        Map<String, Long> agreed = new LinkedHashMap<>();
+        believed.forEach(call -> call.owedSinceNs.forEach(agreed::putIfAbsent));
+        for (Call call : believed) {
+            agreed.keySet().removeIf(server -> {
+                Absence absence = absent.get(server);
+                return !call.owedSinceNs.containsKey(server) && (absence == null || call.firstNs <= absence.firstNs);
+            });
+        }
+        return agreed;
     }
 
     private void weigh(long nowNs) {
-        Map<String, Long> agreed = null;
-        for (Call call : calls.values()) {
-            if (nowNs - call.heardNs < 2 * RollCall.INTERVAL_NS && !call.owedSinceNs.containsKey(self)) {
-                agreed = agreed == null ? new LinkedHashMap<>(call.owedSinceNs) : agreed;
-                agreed.keySet().retainAll(call.owedSinceNs.keySet());
+        agreed(nowNs).forEach((server, owedSinceNs) -> {
+            Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs));
+            absence.lastNs = nowNs;
+            // A server that lags itself is patient with its neighbour: they may share the cause.
+            if (!absence.told && nowNs - absence.firstNs >= lagNs) {
+                absence.told = true;
+                env.counters().get("absences_total").increment();
+                watchers.forEach(watcher -> watcher.onAbsent(server, owedSinceNs));
             }
-        }
-        if (agreed != null) {
-            agreed.forEach((server, owedSinceNs) -> {
-                Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs, sessionsWith(server)));
-                absence.lastNs = nowNs;
-                // A server that lags itself is patient with its neighbour: they may share the cause.
-                if (!absence.told && nowNs - absence.firstNs >= lagNs) {
-                    absence.told = true;
-                    env.counters().get("absences_total").increment();
-                    watchers.forEach(watcher -> watcher.onAbsent(server, owedSinceNs));
-                }
-            });
-        }
+        });
         for (var each : new LinkedHashMap<>(absent).entrySet()) {
             if (each.getValue().isOver(nowNs)) {
                 absent.remove(each.getKey());
                 if (each.getValue().told) {
-                    watchers.forEach(watcher ->
-                            watcher.onPresent(each.getKey(), sessionsWith(each.getKey()) != each.getValue().sessions));
+                    watchers.forEach(watcher -> watcher.onPresent(each.getKey(), each.getValue().restarted));
                 }
             }
         }

@@ -16,7 +16,7 @@ import java.util.Map;
  * deaf or slow is absent alike, and no clocks are compared.
  *
  * <pre>
- * call   = ROLL | calledUs | (name | owedMs)...
+ * call   = ROLL | calledUs | (name | owedMs, or 0 if it is back and has restarted)...
  * answer = ROLL | calledUs, or 0 to be put on the roll | lagMs | holdMs
  * leave  = ROLL
  * </pre>
@@ -30,6 +30,9 @@ public final class RollCall {
     /** By then its listeners have seats elsewhere. */
     private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
 
+    /** Longer than a server is covered after it is back. */
+    private static final long TELL_RESTART_NS = Timing.MAX_AGE_NS;
+
     private final Env env;
     private final Map<Link, Answer> roll = new LinkedHashMap<>();
     private final Writer out = new Writer();
@@ -40,6 +43,8 @@ public final class RollCall {
         long calledNs;
         long lagNs;
         long holdNs;
+        int session;
+        long restartedNs = Long.MIN_VALUE / 2;
     }
 
     public RollCall(Env env) {
@@ -56,10 +61,13 @@ public final class RollCall {
         Answer answer = roll.get(from);
         if (answer == null) {
             answer = new Answer();
+            answer.session = from.sessions();
             roll.put(from, answer);
             calledNs = calledNs == 0 ? nowNs : calledNs;
         }
         if (calledNs > answer.calledNs) {
+            answer.restartedNs = answer.session == from.sessions() ? answer.restartedNs : nowNs;
+            answer.session = from.sessions();
             answer.calledNs = calledNs;
             answer.lagNs = readNs(in);
             answer.holdNs = readNs(in);
@@ -82,9 +90,10 @@ public final class RollCall {
         out.clear().choice(Topic.ROLL).varint(nowNs / 1000);
         roll.forEach((server, answer) -> {
             long silentNs = nowNs - answer.calledNs;
-            if (silentNs > ABSENT_AFTER_NS + answer.lagNs) {
+            boolean absent = silentNs > ABSENT_AFTER_NS + answer.lagNs;
+            if (absent || nowNs - answer.restartedNs < TELL_RESTART_NS) {
                 int length = out.length();
-                out.text(server.node()).varint((silentNs + answer.lagNs + answer.holdNs) / Timing.MS);
+                out.text(server.node()).varint(absent ? (silentNs + answer.lagNs + answer.holdNs) / Timing.MS : 0);
                 out.truncate(out.length() > Datagram.MAX_MESSAGE_BYTES ? length : out.length());
             }
         });

@@ -71,8 +71,12 @@ final class Broadcast {
         remove(seat);
         Wave wave = waveWithRoom(repeats, behind, before != null && before.plays ? before.next : backlog.end(), nowNs);
         wave.add(seat);
-        if (before != null && before.plays && wave.plays && before.next < Math.min(wave.next, backlog.end())) {
+        if (before == null || !before.plays || !wave.plays || before.next >= backlog.end()) {
+            return;
+        } else if (before.next < wave.next) {
             sendTo(seat, Math.max(before.next, backlog.start()), backlog.end(), true, nowNs);
+        } else {
+            wave.dueNs = Math.min(wave.dueNs, before.dueNs);
         }
     }
 

@@ -132,8 +132,7 @@ public final class VoiceServer implements Machine {
         roster.peers().setOverworked(pace.lacksTimeFor(growth));
         boolean hasListeners = seated + seats.count(Seat.State.STANDING_BY) > 0;
         absences.state(
-                hasListeners,
-                roster.peers().anyListeners(),
+                hasListeners || roster.peers().anyListeners(),
                 fed,
                 pace.lagNs(),
                 pace.cycle() * Broadcast.USUAL_FRAME_NS + Broadcast.GRACE_NS);

@@ -75,26 +75,33 @@ final class Backups {
      * Lets the next replace a standby that is not playing. While the server is silent, both are asked and the first to
      * play stays. A spare that was dialled for nothing is left.
      */
-    void settle(boolean hearsServer, long nowNs) {
-        if (next == null || standby == null || standby.heard.isSound(nowNs)) {
+    void settle(@Nullable Line server, long nowNs) {
+        if (next == null || standby == null || plays(standby, nowNs)) {
             return;
         }
+        boolean hearsServer = plays(server, nowNs);
         boolean answered = next.keys() != null;
-        if (!hearsServer && !next.heard.isSound(nowNs) && nowNs - Timing.MAX_AGE_NS < nextAnsweredNs) {
+        if (!hearsServer && !plays(next, nowNs) && nowNs - Timing.MAX_AGE_NS < nextAnsweredNs) {
             next.hurry(nowNs);
         } else if (!answered && !next.isInDoubt(nowNs)) {
             return;
         } else if (nextIsSpare && hearsServer && !(answered && (next.isUnasked() || standby.isInDoubt(nowNs)))) {
             Line.hangUp(next);
             next = null;
-        } else if (answered) {
+        } else if (answered && (hearsServer || !nextIsSpare)) {
             promote();
+        } else if (answered) { // either may be needed yet
+            Line other = standby;
+            standby = next;
+            next = other;
+            nextAnsweredNs = other.keys() != null ? nowNs : Long.MAX_VALUE;
+            spare = null;
         }
     }
 
     /**
-     * When to dial the spare: at once without a standby, and otherwise once in a silence, as late as its audio can still
-     * come in time.
+     * When to dial the spare: at once without a standby, or with one that does not answer. And once in a silence, when the
+     * standby has been asked in vain or the spare's audio could only just come in time.
      */
     long spareAtNs(Line server) {
         if (spare == null || isTryingSpare() || spare.name().equals(server.server())) {
@@ -102,12 +109,10 @@ final class Backups {
         } else if (standby == null) {
             return 0;
         }
-        Line last = lastToPlay(server);
-        long atNs = last.heard.lastChanceNs();
-        if (last.heard.isUnsteady()) { // it is asked only once it has answered
-            atNs = Math.min(atNs, Math.max(last.heard.knockAtNs(), atNs - last.rttNs()));
-        }
-        return atNs > spareTriedNs && !spare.name().equals(standby.server()) ? atNs : Long.MAX_VALUE;
+        long atNs = silentAtNs(lastToPlay(server));
+        return spare.name().equals(standby.server())
+                ? Long.MAX_VALUE
+                : Math.min(ifUntried(atNs), ifUntried(standby.doubtAtNs()));
     }
 
     Reply.@Nullable Neighbour trySpare(long nowNs) {
@@ -123,7 +128,10 @@ final class Backups {
      */
     String behindForSpare(Line server, boolean jammed, long nowNs) {
         Line last = lastToPlay(server);
-        if (standby != null && !jammed && (!last.heard.isUnsteady() || standby.isInDoubt(nowNs))) {
+        if (standby != null
+                && !plays(last, nowNs)
+                && !jammed
+                && (!last.heard.isUnsteady() || standby.isInDoubt(nowNs))) {
             return "";
         }
         return (last.isUnasked() ? server : last).server();
@@ -168,6 +176,23 @@ final class Backups {
         Line.hangUp(standby);
         standby = next;
         next = null;
+    }
+
+    /** When a line's silence is the spare's concern. */
+    private static long silentAtNs(Line line) {
+        long atNs = line.heard.lastChanceNs();
+        if (line.heard.isUnsteady()) { // the spare is asked only once it has answered
+            atNs = Math.min(atNs, Math.max(line.heard.knockAtNs(), atNs - line.rttNs()));
+        }
+        return Math.min(atNs, line.heard.promisedByNs() + line.rttNs() + Reception.FLAW_NS);
+    }
+
+    private static boolean plays(@Nullable Line line, long nowNs) {
+        return line != null && line.heard.isSound(nowNs) && nowNs < silentAtNs(line);
+    }
+
+    private long ifUntried(long atNs) {
+        return atNs > spareTriedNs ? atNs : Long.MAX_VALUE;
     }
 
     private Line lastToPlay(Line server) {

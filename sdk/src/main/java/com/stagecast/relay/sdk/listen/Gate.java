@@ -88,7 +88,7 @@ final class Gate {
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
-        if (from.isMeasured() || nowNs - sentNs < Jam.SLOW_NS) {
+        if ((from.isMeasured() && otherByNs == 0) || nowNs - sentNs < Jam.SLOW_NS) {
             jam.onAudio(from.id, nowNs - sentNs, nowNs); // before a pong, a slow handshake makes any audio look slow
         }
         boolean skipsOne =

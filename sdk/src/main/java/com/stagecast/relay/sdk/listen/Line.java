@@ -158,8 +158,11 @@ final class Line implements Failover.Standby {
 
     /** For how long a handshake or a ping has gone unanswered. */
     long unansweredNs(long nowNs) {
-        long sinceNs = keys == null ? Math.max(heardNs, busyUntilNs) : unansweredSinceNs;
-        return sinceNs == 0 ? 0 : nowNs - sinceNs;
+        return waitingSinceNs() == 0 ? 0 : nowNs - waitingSinceNs();
+    }
+
+    private long waitingSinceNs() {
+        return keys == null ? Math.max(heardNs, busyUntilNs) : unansweredSinceNs;
     }
 
     /** A server that bundles shows less in a given time, and one that is nearly full needs its claims far apart. */
@@ -219,9 +222,13 @@ final class Line implements Failover.Standby {
         }
     }
 
-    /** Whether a ping should have been answered by now. */
+    /** Whether a ping or the handshake should have been answered by now. */
     boolean isInDoubt(long nowNs) {
-        return unansweredNs(nowNs) > rttNs + Timing.MAX_AGE_NS;
+        return nowNs >= doubtAtNs();
+    }
+
+    long doubtAtNs() {
+        return waitingSinceNs() == 0 ? Long.MAX_VALUE : waitingSinceNs() + rttNs + Timing.MAX_AGE_NS;
     }
 
     boolean awaitsWelcomeFrom(Address from) {

@@ -384,11 +384,12 @@ public final class ListenerMachine implements Machine {
     private long tendBackups(long nowNs) {
         Line server = lines.server();
         Backups backups = lines.backups;
-        if (server != null && nowNs >= backups.spareAtNs(server)) {
+        // A search may be dialling the same server, which keeps one session.
+        if (server != null && search.line() == null && nowNs >= backups.spareAtNs(server)) {
             dial(backups.trySpare(nowNs), true, nowNs);
         }
-        backups.settle(server != null && hears(server, nowNs) && !server.heard.isOverdue(nowNs), nowNs);
-        return server == null ? Long.MAX_VALUE : backups.spareAtNs(server);
+        backups.settle(server, nowNs);
+        return server == null || search.line() != null ? Long.MAX_VALUE : backups.spareAtNs(server);
     }
 
     /** Runs the failover, and returns when a promise next falls due. */
@@ -463,7 +464,9 @@ public final class ListenerMachine implements Machine {
             long scatterNs = Math.floorMod(seating.generation(), 1000L) * Timing.MS;
             return silentNs >= LEAVE_CELL_AFTER_NS + scatterNs ? Search.Goal.ANOTHER_CELL : Search.Goal.NONE;
         } else if (standby != null) {
-            return silentNs >= SEARCH_DESPITE_STANDBY_NS + standby.rttNs() ? Search.Goal.ANY_SERVER : Search.Goal.NONE;
+            Line next = lines.backups.next();
+            long inVainNs = next == null ? silentNs : Math.min(silentNs, nowNs - next.dialedNs);
+            return inVainNs >= SEARCH_DESPITE_STANDBY_NS + standby.rttNs() ? Search.Goal.ANY_SERVER : Search.Goal.NONE;
         }
         return moving || server == null || silentNs >= SEARCH_WITHOUT_STANDBY_NS
                 ? Search.Goal.ANY_SERVER

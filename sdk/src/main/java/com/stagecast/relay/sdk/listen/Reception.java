@@ -131,7 +131,7 @@ final class Reception {
 
     /** After this, no other server can be asked in time to keep a gap within the promise. */
     long lastChanceNs() {
-        return Math.max(lastChanceNs, feedAlive ? promisedByNs : 0);
+        return lastChanceNs;
     }
 
     /** How long it may keep a frame back to bundle it. */
@@ -149,6 +149,7 @@ final class Reception {
     /** A server that has just seated us is waited for until then. */
     void expectBy(long timeNs) {
         promisedByNs = timeNs;
+        lastChanceNs = timeNs;
     }
 
     /** What it sent to our old address says nothing about the link. */
@@ -159,7 +160,7 @@ final class Reception {
     /** If it is missed, that is not its fault, and it is waited for until then. */
     void excuseUntil(long byNs, long nowNs) {
         if (nowNs >= Math.min(overdueNs, promisedByNs)) {
-            promisedByNs = byNs;
+            expectBy(byNs);
             overdueNs = isUnsteady() ? byNs : overdueNs;
         }
     }
@@ -218,7 +219,10 @@ final class Reception {
             // In speech the gap runs from the last new frame: a beacon or a late answer does not start it afresh.
             long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - newFrameNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
-            lastChanceNs = feedAlive ? nowNs + detourNs : lastChanceNs;
+            if (feedAlive) { // where datagrams are lost, a beacon in speech buys no time
+                boolean mayOwe = lossy && !head.lull() && newFrameNs != nowNs;
+                lastChanceNs = Math.max(nowNs + detourNs, mayOwe ? lastChanceNs : promisedByNs);
+            }
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;
         }
     }
