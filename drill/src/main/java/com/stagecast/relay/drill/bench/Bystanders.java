@@ -30,7 +30,11 @@ final class Bystanders {
                 .running(Bystanders.class)
                 .owned()
                 .builder(
-                        dir.path().toString(), "" + trial.listeners(), "" + trial.rooms(), "" + trial.listenerThreads())
+                        dir.path().toString(),
+                        "" + trial.listeners(),
+                        "" + trial.rooms(),
+                        "" + trial.listenerThreads(),
+                        "" + trial.joinsPerSecond())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
     }
@@ -51,8 +55,7 @@ final class Bystanders {
                 client.start(new SocketListener(client, setting, token, ear));
             });
         });
-        System.out.println(
-                crowd.join(Integer.parseInt(args[1]), Integer.parseInt(args[2]), FanOutBench.SEATED_PER_SECOND));
+        System.out.println(crowd.join(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[4])));
         while (true) {
             LockSupport.park();
         }

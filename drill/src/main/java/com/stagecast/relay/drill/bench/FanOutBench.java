@@ -45,7 +45,7 @@ final class FanOutBench {
                 return measureMemory(crowd);
             }
             Process bystanders = trial.hasBystanders() ? testbed.startBystanders() : null;
-            crowd.join(trial.allListeners(), trial.rooms(), SEATED_PER_SECOND);
+            crowd.join(trial.allListeners(), trial.rooms(), trial.joinsPerSecond());
             if (bystanders != null && bystanders.inputReader().readLine() == null) {
                 throw new IOException("the process of the other server's listeners failed");
             }
@@ -76,7 +76,7 @@ final class FanOutBench {
     private record Held(double listeners, double standbys, double bytes) {}
 
     private Held heldWith(Crowd crowd, int listeners) throws IOException {
-        crowd.join(listeners, trial.rooms(), SEATED_PER_SECOND);
+        crowd.join(listeners, trial.rooms(), trial.joinsPerSecond());
         Testbed.sleepUntil(System.nanoTime() + HANDSHAKES_KEPT_NS);
         Scrape scrape = testbed.scrape(Testbed.SERVER);
         return new Held(

@@ -184,7 +184,7 @@ final class Testbed implements AutoCloseable {
             layout.add("other-voice", ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
         // The other server only supplies standbys, and bundles so as to leave the load's cores to the listeners.
-        VoiceTuning cheapest = new VoiceTuning(trial.hasBystanders() ? 6 : 3, VoiceTuning.AUTO, "");
+        VoiceTuning cheapest = new VoiceTuning(trial.hasBystanders() ? 4 : 3, VoiceTuning.AUTO, "");
         return new ClusterFile(layout.nodes().stream()
                 .map(node -> NodeConfig.of(node).with(node.name().equals(SERVER) ? trial.tuning() : cheapest))
                 .toList());

@@ -77,6 +77,11 @@ public record Trial(
         return standbys && !hasBystanders() ? 2 * listeners : listeners;
     }
 
+    /** TLS handshakes on a cold server would otherwise leave its compiler no time. */
+    int joinsPerSecond() {
+        return client == Client.WEBSOCKET ? 100 * serverCpus.count() : FanOutBench.SEATED_PER_SECOND;
+    }
+
     int listenerThreads() {
         return Math.clamp(allListeners() / 750, 1, Math.max(1, loadCpus.count() - 1));
     }
