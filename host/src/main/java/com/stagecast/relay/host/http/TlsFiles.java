@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManagerFactory;
@@ -87,6 +89,10 @@ public final class TlsFiles {
         return SslContextBuilder.forServer(new OpenSslCachingX509KeyManagerFactory(from.keys()))
                 .sslProvider(SslProvider.OPENSSL_REFCNT)
                 .protocols("TLSv1.3", "TLSv1.2")
+                // The JDK's choice, so that both stacks take the same clients.
+                .ciphers(
+                        List.of(from.context().getDefaultSSLParameters().getCipherSuites()),
+                        SupportedCipherSuiteFilter.INSTANCE)
                 .build();
     }
 

@@ -93,10 +93,11 @@ class ShortcutTest {
             Channel first = opened.take();
             install("RSA");
             tls.reload();
-            connect("RSA", "TLSv1.3").close();
 
-            assertThat(opened.take().pipeline().get(SslHandler.class).engine())
-                    .isInstanceOf(ReferenceCountedOpenSslEngine.class);
+            try (Socket _ = connect("RSA", "TLSv1.3")) {
+                assertThat(opened.take().pipeline().get(SslHandler.class).engine())
+                        .isInstanceOf(ReferenceCountedOpenSslEngine.class);
+            }
             assertThat(first.eventLoop()
                             .submit(() -> offer(new Shortcut(first), 7))
                             .get())
