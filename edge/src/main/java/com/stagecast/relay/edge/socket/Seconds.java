@@ -44,7 +44,7 @@ final class Seconds {
     }
 
     private void await(int group) {
-        long sinceNs = Math.floorMod(System.nanoTime() - group * Timing.SECOND / GROUPS, Timing.SECOND);
+        long sinceNs = Math.floorMod(thread.ticker().nanoTime() - group * Timing.SECOND / GROUPS, Timing.SECOND);
         thread.schedule(() -> tick(group), Timing.SECOND - sinceNs, TimeUnit.NANOSECONDS);
     }
 

@@ -25,7 +25,10 @@ public final class Places {
 
     /** Notes that a connection carries a session, so that it never gives way to a newcomer. Any thread may call it. */
     public static void keep(Channel channel) {
-        channel.attr(OWNER).get().spare(channel);
+        Places owner = channel.attr(OWNER).get();
+        if (owner != null) {
+            owner.spare(channel);
+        }
     }
 
     /** Returns false, having closed the connection, if there is no place for it. */

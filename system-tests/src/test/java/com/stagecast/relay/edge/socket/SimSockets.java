@@ -1,0 +1,123 @@
+package com.stagecast.relay.edge.socket;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.http.Signposts;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Timing;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Listeners' WebSockets to a simulated cluster, in its virtual time. A server's URL is its name. */
+final class SimSockets {
+    private static final long STEP_NS = 10 * Timing.MS;
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final SimCluster cluster;
+    private final Map<VoiceServer, SocketListeners> edges = new HashMap<>();
+
+    interface Events {
+        void onText(Line from, JsonNode message);
+
+        void onAudio(long sequence);
+    }
+
+    SimSockets(SimCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    Line listen(String server, String token, Events events) {
+        SocketListeners edge = edgeOf(cluster.node(server));
+        return new Line(server, new BrowserSocket(edge.sockets, edge::seat), token, events);
+    }
+
+    Line standBy(String server, String ticket, Events events) {
+        SocketListeners edge = edgeOf(cluster.node(server));
+        return new Line(server, new BrowserSocket(edge.sockets, edge::standBy), ticket, events);
+    }
+
+    private SocketListeners edgeOf(SimNode node) {
+        return edges.computeIfAbsent(node.machine(VoiceServer.class), voice -> {
+            EdgeConfig config = new EdgeConfig(node.node().address(), other -> other.name(), null);
+            return new SocketListeners(
+                    new Sockets(node.context(), voice, new Signposts(node.node(), voice, config), new Counters()));
+        });
+    }
+
+    /** It answers each status, as a client must. It ends with the message "closed". */
+    final class Line {
+        final String server;
+
+        private final EmbeddedChannel channel = new EmbeddedChannel(new WebSocket13FrameEncoder(false));
+        private final EmbeddedChannel decoder = new EmbeddedChannel(new WebSocket13FrameDecoder(false, false, 8192));
+        private final Events events;
+        private boolean left;
+
+        private Line(String server, BrowserSocket handler, String credential, Events events) {
+            this.server = server;
+            this.events = events;
+            channel.freezeTime();
+            channel.pipeline().addLast(handler);
+            say(credential);
+            say("0");
+            cluster.world().after(STEP_NS, this::step);
+        }
+
+        void say(String text) {
+            if (channel.isOpen()) {
+                channel.writeInbound(new TextWebSocketFrame(text));
+            }
+        }
+
+        void close() {
+            left = true;
+            var _ = channel.close();
+        }
+
+        private void step() {
+            channel.advanceTimeBy(STEP_NS, TimeUnit.NANOSECONDS);
+            channel.runPendingTasks();
+            for (Object bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+                decoder.writeInbound(bytes);
+            }
+            for (WebSocketFrame each = decoder.readInbound(); each != null && !left; each = decoder.readInbound()) {
+                read(each);
+                each.release();
+            }
+            if (!left && channel.isOpen() && cluster.node(server).isAlive()) {
+                cluster.world().after(STEP_NS, this::step);
+            } else if (!left) {
+                events.onText(this, JSON.createObjectNode().put("type", "closed"));
+            }
+        }
+
+        private void read(WebSocketFrame frame) {
+            if (!(frame instanceof TextWebSocketFrame)) {
+                events.onAudio(frame.content().getLong(frame.content().readerIndex() + Long.BYTES));
+                return;
+            }
+            try {
+                JsonNode message = JSON.readTree(ByteBufUtil.getBytes(frame.content()));
+                if (message.path("type").asText().equals("status")) {
+                    say("0");
+                }
+                events.onText(this, message);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

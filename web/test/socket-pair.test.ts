@@ -1,0 +1,88 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { Link } from "../src/link.js";
+import { SocketPair } from "../src/socket-pair.js";
+import { sleep } from "./support/cluster.js";
+
+/** The server's end is the test's. SocketStandbyTest has the real one. */
+class Socket {
+  static opened: Socket[] = [];
+  readonly said: string[] = [];
+  closed = false;
+  onopen: (() => void) | undefined;
+  onmessage: ((event: { data: string }) => void) | undefined;
+
+  constructor(readonly url: string) {
+    Socket.opened.push(this);
+  }
+
+  send(text: string): void {
+    this.said.push(text);
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+
+  tell(message: object): void {
+    this.onmessage?.({ data: JSON.stringify(message) });
+  }
+
+  accept(server: string): this {
+    this.onopen?.();
+    this.tell({ type: "status", server, asked: "0", heardMs: 0, sentMs: 0 });
+    this.tell({ type: "beacon" });
+    return this;
+  }
+
+  orders(): string[] {
+    return this.said.filter((text) => text.startsWith("!"));
+  }
+}
+
+function newest(): Socket {
+  return Socket.opened.at(-1) ?? assert.fail("no socket was opened");
+}
+
+/** Its server has named a standby, which has not answered yet. */
+async function listener(t: TestContext): Promise<{ link: Link; server: Socket; standby: Socket }> {
+  Object.assign(globalThis, { WebSocket: Socket });
+  Socket.opened = [];
+  const link = new Link(() => {});
+  t.after(() => link.close());
+  new SocketPair(link, new URL("https://a.example/v1/listen"), "token", () => {});
+  const server = newest().accept("a");
+  server.tell({ type: "standby", url: "https://b.example", ticket: "first" });
+  await sleep(1);
+  return { link, server, standby: newest() };
+}
+
+test("a newer ticket is shown on the standby's socket, which stays", async (t) => {
+  const { server, standby } = await listener(t);
+  standby.accept("b");
+  server.tell({ type: "standby", url: "https://b.example", ticket: "second" });
+
+  assert.equal(standby.url, "wss://b.example/v1/standby");
+  assert.equal(standby.said[0], "first");
+  assert.deepEqual(standby.orders(), ["!show second"]);
+  assert.equal(Socket.opened.length, 2);
+});
+
+test("a listener that is told to yield takes its seat on the standby", async (t) => {
+  const { link, server, standby } = await listener(t);
+  standby.accept("b");
+  server.tell({ type: "yield" });
+  standby.accept("b");
+
+  assert.ok(server.closed);
+  assert.deepEqual(standby.orders(), ["!take"]);
+  assert.equal(link.status?.server, "b");
+});
+
+test("a listener whose standby has not answered keeps its seat when it is told to yield", async (t) => {
+  const { server, standby } = await listener(t);
+  server.tell({ type: "yield" });
+
+  assert.ok(!server.closed);
+  assert.deepEqual(standby.orders(), []);
+});
