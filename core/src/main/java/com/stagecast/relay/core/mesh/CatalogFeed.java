@@ -167,7 +167,10 @@ public final class CatalogFeed {
         return new CatalogCopy(catalog.version(), catalog.entries(), newest);
     }
 
-    private void onCopy(CatalogCopy copy) {
+    private void onCopy(CatalogCopy copy, byte[] packed) {
+        if (catalog.version() == 0) { // later it may have kept removals that the copy lacks
+            copySource.passOn(copy, packed);
+        }
         keptRemovals.restore(copy.version(), copy.records());
         onRestored();
         sealedEntries.addAll(copy.sealedEntries());

@@ -5,18 +5,18 @@ import com.stagecast.relay.core.mesh.CatalogCopy.Label;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes up one offer of a newer {@link CatalogCopy} at a time, and hands the copy over when it is whole. */
+/** Takes up one offer of a newer {@link CatalogCopy} at a time, and hands over the whole copy and its packed form. */
 final class CopyReceiver {
     private final Env env;
     private final Catalog catalog;
-    private final Consumer<CatalogCopy> onWhole;
+    private final BiConsumer<CatalogCopy, byte[]> onWhole;
     private @Nullable CopyFetch fetch;
     private boolean unpacking;
 
-    CopyReceiver(Env env, Catalog catalog, Consumer<CatalogCopy> onWhole) {
+    CopyReceiver(Env env, Catalog catalog, BiConsumer<CatalogCopy, byte[]> onWhole) {
         this.env = env;
         this.catalog = catalog;
         this.onWhole = onWhole;
@@ -44,7 +44,7 @@ final class CopyReceiver {
             unpacking = true;
             env.offload(() -> Optional.of(CatalogCopy.unpack(packed)), Optional.<CatalogCopy>empty(), copy -> {
                 unpacking = false;
-                copy.filter(whole -> whole.version() > catalog.version()).ifPresent(onWhole);
+                copy.filter(whole -> whole.version() > catalog.version()).ifPresent(whole -> onWhole.accept(whole, packed));
             });
         }
     }

@@ -25,8 +25,7 @@ final class CopySource {
     private long readNs;
 
     private record Offer(Label label, byte[] packed) {
-        static Offer of(CatalogCopy copy) {
-            byte[] packed = copy.pack();
+        static Offer of(CatalogCopy copy, byte[] packed) {
             CRC32 checksum = new CRC32();
             checksum.update(packed);
             return new Offer(new Label(copy.version(), checksum.getValue(), packed.length), packed);
@@ -44,8 +43,13 @@ final class CopySource {
             send(link, offer, 0, 1);
         } else if (waiting.add(link) && waiting.size() == 1) {
             CatalogCopy copy = current.get();
-            env.offload(() -> Optional.of(Offer.of(copy)), Optional.<Offer>empty(), this::onPacked);
+            env.offload(() -> Optional.of(Offer.of(copy, copy.pack())), Optional.<Offer>empty(), this::onPacked);
         }
+    }
+
+    /** Offers a copy as it came, since the followers of a role that has just started are often starting too. */
+    void passOn(CatalogCopy copy, byte[] packed) {
+        onPacked(Optional.of(Offer.of(copy, packed)));
     }
 
     void onAsk(Link link, Reader in) {
