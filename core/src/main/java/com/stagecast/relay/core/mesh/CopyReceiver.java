@@ -44,7 +44,8 @@ final class CopyReceiver {
             unpacking = true;
             env.offload(() -> Optional.of(CatalogCopy.unpack(packed)), Optional.<CatalogCopy>empty(), copy -> {
                 unpacking = false;
-                copy.filter(whole -> whole.version() > catalog.version()).ifPresent(whole -> onWhole.accept(whole, packed));
+                copy.filter(whole -> whole.version() > catalog.version())
+                        .ifPresent(whole -> onWhole.accept(whole, packed));
             });
         }
     }
