@@ -150,7 +150,8 @@ final class Audiences implements FrameSink {
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
         audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
-        if (!alive) {
+        long wasDueNs = duesNs.getLong(audience.index);
+        if (!alive || (wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS)) { // or the process has stood still
             audience.merge.onOutage();
         }
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {

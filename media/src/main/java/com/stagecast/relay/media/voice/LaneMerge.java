@@ -34,7 +34,7 @@ final class LaneMerge {
         holes = counters.get("holes_in_both_lanes_total");
     }
 
-    /** Both lanes are out, so what is missing before the next frame will come by neither. */
+    /** Both lanes are out, or were not read in time, so what is missing before the next frame will come by neither. */
     void onOutage() {
         afterOutage = true;
     }

@@ -73,12 +73,15 @@ final class Lines {
         return place == 0 ? server : place == 1 ? standby() : place == 2 ? backups.next() : former;
     }
 
-    /** When the server or the standby, whichever this line is not, is next to play. 0 if it is not playing. */
+    /** When the server or the standby, if it is not this line, is next to play. 0 if neither is playing. */
     long promisedByAnotherNs(Line line, long nowNs) {
-        Line other = line == server ? standby() : server;
-        return other != null && other.heard.isPlaying(nowNs) && other.heard.isSound(nowNs)
-                ? other.heard.promisedByNs()
-                : 0;
+        return Math.max(
+                promisedByNs(line == server ? null : server, nowNs),
+                promisedByNs(line == standby() ? null : standby(), nowNs));
+    }
+
+    private static long promisedByNs(@Nullable Line line, long nowNs) {
+        return line != null && line.heard.isPlaying(nowNs) && line.heard.isSound(nowNs) ? line.heard.promisedByNs() : 0;
     }
 
     /** Makes a line the server. */

@@ -18,6 +18,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class ListenerMachine implements Machine {
     private Cause cause = Cause.NONE;
     private @Nullable Seating seating;
     private SpeakerState speakerTold = SpeakerState.UNKNOWN;
+    private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
     private int switches;
     private long silentSinceNs;
     private long moveUntilNs;
@@ -171,6 +173,7 @@ public final class ListenerMachine implements Machine {
         Line dialled = search.line() != null ? search.line() : next != null ? next : lines.standby();
         if (dialled != null && dialled.awaitsWelcomeFrom(from) && AudioCipher.mayBeFor(dialled.id, in)) {
             dialled.onAudio(nowNs);
+            earlyAudio = Arrays.copyOf(in.array(), in.limit());
         } else {
             env.counters().dropped(whyDropped).increment();
         }
@@ -265,6 +268,11 @@ public final class ListenerMachine implements Machine {
         } else {
             sit(line, joined.generation(), nowNs);
             onAdvice(welcome.advice(), nowNs);
+        }
+        byte[] early = earlyAudio;
+        earlyAudio = null;
+        if (early != null) {
+            onAudio(line.address, new Reader(early));
         }
     }
 
@@ -437,8 +445,7 @@ public final class ListenerMachine implements Machine {
         if (hears(lines.former(), nowNs) && !gate.isInOrder(nowNs)) {
             return gate.repair(lines.former(), server, nowNs);
         }
-        // A standby that was asked is either about to rest, or about to be the server.
-        boolean covers = standby != null && hears(standby, nowNs) && (server == null || standby.isUnasked());
+        boolean covers = standby != null && hears(standby, nowNs) && (!hears(server, nowNs) || standby.isUnasked());
         return covers
                 ? gate.repair(standby, hears(server, nowNs) ? server : null, nowNs)
                 : gate.repair(server, null, nowNs);
