@@ -33,6 +33,10 @@ final class Backups {
         return next != null && !nextIsSpare ? next : standby;
     }
 
+    boolean hasSpare() {
+        return spare != null && (standby == null || !spare.name().equals(standby.server()));
+    }
+
     boolean isTryingSpare() {
         return next != null && nextIsSpare;
     }
@@ -95,7 +99,6 @@ final class Backups {
             standby = next;
             next = other;
             nextAnsweredNs = other.keys() != null ? nowNs : Long.MAX_VALUE;
-            spare = null;
         }
     }
 
@@ -104,15 +107,12 @@ final class Backups {
      * standby has been asked in vain or the spare's audio could only just come in time.
      */
     long spareAtNs(Line server) {
-        if (spare == null || isTryingSpare() || spare.name().equals(server.server())) {
+        if (spare == null || !hasSpare() || isTryingSpare() || spare.name().equals(server.server())) {
             return Long.MAX_VALUE;
         } else if (standby == null) {
             return 0;
         }
-        long atNs = silentAtNs(lastToPlay(server));
-        return spare.name().equals(standby.server())
-                ? Long.MAX_VALUE
-                : Math.min(ifUntried(atNs), ifUntried(standby.doubtAtNs()));
+        return Math.min(ifUntried(silentAtNs(lastToPlay(server))), ifUntried(standby.doubtAtNs()));
     }
 
     Reply.@Nullable Neighbour trySpare(long nowNs) {
@@ -124,14 +124,13 @@ final class Backups {
 
     /**
      * The server whose absence is to start the spare, or none if it is to play at once. On an unsteady link or in a jam, a
-     * silence is usually not the server's fault.
+     * silence is usually not the server's fault, so the spare is asked when it answers, if there is time for that.
      */
     String behindForSpare(Line server, boolean jammed, long nowNs) {
         Line last = lastToPlay(server);
-        if (standby != null
-                && !plays(last, nowNs)
-                && !jammed
-                && (!last.heard.isUnsteady() || standby.isInDoubt(nowNs))) {
+        boolean canAskLater =
+                last.heard.isUnsteady() && nowNs + last.rttNs() < last.heard.lastChanceNs() + Failover.STEADILY_NS;
+        if (standby != null && !plays(last, nowNs) && !jammed && (!canAskLater || standby.isInDoubt(nowNs))) {
             return "";
         }
         return (last.isUnasked() ? server : last).server();
@@ -169,10 +168,7 @@ final class Backups {
     }
 
     private void promote() {
-        if (isTryingSpare()) {
-            failed = standby == null ? failed : standby.server();
-            spare = null;
-        }
+        failed = isTryingSpare() && standby != null ? standby.server() : failed;
         Line.hangUp(standby);
         standby = next;
         next = null;

@@ -396,7 +396,11 @@ public final class ListenerMachine implements Machine {
         if (server != null && search.line() == null && nowNs >= backups.spareAtNs(server)) {
             dial(backups.trySpare(nowNs), true, nowNs);
         }
+        Line before = backups.standby();
         backups.settle(server, nowNs);
+        if (server != null && backups.standby() != before && !backups.hasSpare()) {
+            server.pingSoon();
+        }
         return server == null || search.line() != null ? Long.MAX_VALUE : backups.spareAtNs(server);
     }
 
