@@ -59,7 +59,8 @@ public final class Locator {
 
     private Locate.@Nullable Purpose purpose;
     private String preferredCell = "";
-    private int failures;
+    private long startedNs;
+    private boolean hasFailed;
     private long leastRoundNs;
     private long answerNs;
     private @Nullable Attempt attempt;
@@ -135,6 +136,11 @@ public final class Locator {
         return stride;
     }
 
+    /** Pauses grow with a search's length and not with its failures, so they add a quarter at most to a short wait. */
+    public static long longestPauseNs(long firstNs, long searchedNs) {
+        return Math.min(LONGEST_PAUSE_NS, Math.max(firstNs, searchedNs / 4));
+    }
+
     /** Looks for a seat: in the preferred cell, unless that is empty or has none. */
     public void findServers(String preferredCell) {
         start(Locate.Purpose.JOIN, preferredCell);
@@ -205,7 +211,8 @@ public final class Locator {
     private void start(Locate.Purpose newPurpose, String cell) {
         purpose = newPurpose;
         preferredCell = cell;
-        failures = 0;
+        startedNs = env.nowNs();
+        hasFailed = false;
         attempt = null;
         dueNs = env.nowNs();
     }
@@ -238,13 +245,13 @@ public final class Locator {
         boolean learned = current.rounds++ % 2 == 1 && !learnedDoors.isEmpty();
         nextDoor = learned ? nextDoor : (nextDoor + doorStride) % doors.size();
         Address door = learned ? learnedDoors.get(env.random().nextInt(learnedDoors.size())) : doors.get(nextDoor);
-        ask(current, door, failures == 0 ? Locate.Step.FIRST : Locate.Step.AGAIN);
+        ask(current, door, hasFailed ? Locate.Step.AGAIN : Locate.Step.FIRST);
         long roundNs = Math.max(DOOR_ROUND_NS, SAME_DOOR_AFTER_NS / Math.max(doors.size(), learnedDoors.size()));
         roundNs = Math.min(LONGEST_DOOR_ROUND_NS, roundNs + (nowNs - current.startedNs) / SLOWING);
         dueNs = nowNs + Math.max(roundNs + Math.floorMod(current.nonce, roundNs / 4), leastRoundNs);
         if (isOverdue) {
             current.verdictNs = verdictNs(nowNs);
-            failures = Math.max(1, failures);
+            hasFailed = true;
             events.onDelayed(null);
         }
     }
@@ -293,12 +300,12 @@ public final class Locator {
     }
 
     private void fail(Reason reason) {
-        long pauseNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
-        pause(pauseNs / 4 + Jitter.below(env, pauseNs * 3 / 4), reason);
+        long pauseNs = longestPauseNs(FIRST_PAUSE_NS, env.nowNs() - startedNs);
+        pause(pauseNs / 2 + Jitter.below(env, pauseNs / 2), reason);
     }
 
     private void pause(long forNs, Reason reason) {
-        failures++;
+        hasFailed = true;
         attempt = null;
         dueNs = env.nowNs() + forNs;
         events.onDelayed(reason);
