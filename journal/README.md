@@ -44,6 +44,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Faults when the servers are nearly full](faults-near-capacity.md)
 - [A lost neighbour's burst](a-lost-neighbours-burst.md)
 - [Turning nine in ten away must cost almost nothing](a-flood-of-joins.md)
+- [The cost of a join](the-cost-of-a-join.md)
 
 ## Speed
 

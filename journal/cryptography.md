@@ -89,4 +89,4 @@ The rush scatters with the host's load, and proves little.
 | Conscrypt | 440, 410 | 2,773, 2,505 | 339, 382 |
 
 **What is left.** The aim was 200 µs. In a profile at 1,000 joins a second, these three operations were 30% of the server's CPU. The voice thread was 39%, over half of it in the kernel: at that rate it is woken for each datagram and each of a worker's results.
-Only a rejoin by ticket would go below the 146 µs. It was not built, and would not help the drills' stampede, whose clients start afresh. The round trips are unchanged.
+Only a rejoin by ticket would go below the 146 µs. It was not built, and would not help the drills' stampede, whose clients start afresh. The round trips are unchanged. [A later look](the-cost-of-a-join.md) found a larger cost in the compiler.

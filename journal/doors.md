@@ -28,7 +28,7 @@ The listeners of a cell that froze heard again in another after 1.3 s, and those
 
 **Hedging multiplied an overload.** A client that heard nothing asked again in each of five rounds, and a door dropped what was over 25,000 a second. So a swamped door got five times the questions.
 Now no door is asked more than twice in an attempt, silence backs off faster, and a door answers 50,000. Offered 45,000 joins a second on two cores, a server completed 1,633 a second (1,458-1,866) at 72867dc and 2,669 (2,338-2,771) at 9293c30,
-in three runs each. Other changes to the voice server lie between those commits, so not all of that gain need be this one's.
+in three runs each. Other changes to the voice server lie between those commits, so not all of that gain need be this one's. [A steady pace](the-cost-of-a-join.md#asking-doors) has since replaced the rounds.
 
 **The drills hid a limit.** They give their clients every voice server as a door, while a generated URL named six. By arithmetic, 200,000 at once is 33,000 questions for each of six sockets that also carry a feed. The URL now names up to 48.
 

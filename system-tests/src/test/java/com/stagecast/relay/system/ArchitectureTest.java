@@ -3,12 +3,18 @@ package com.stagecast.relay.system;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Holds the discipline that lets the shipped classes run in the simulation. Maven's modules hold the layering. */
@@ -72,6 +78,22 @@ class ArchitectureTest {
                 .should()
                 .haveModifier(JavaModifier.SYNCHRONIZED)
                 .check(PRODUCT);
+    }
+
+    /** The JVM ignores a pattern that matches nothing, so a renamed class would go back to the optimising compiler. */
+    @Test
+    void theCompilersFileNamesOnlyClassesThatExist() throws IOException {
+        String file = Files.readString(Path.of("../server/src/main/jvm/compiler.txt"));
+        List<String> patterns = Pattern.compile("com\\.stagecast[^:]*")
+                .matcher(file)
+                .results()
+                .map(found -> found.group().replace("*", ".*"))
+                .toList();
+
+        assertThat(patterns)
+                .isNotEmpty()
+                .allMatch(pattern ->
+                        PRODUCT.stream().anyMatch(each -> each.getName().matches(pattern)));
     }
 
     @Test
