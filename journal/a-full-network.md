@@ -101,6 +101,31 @@ Only trying a lower step shows whether there is room. A shallow queue answers wi
 A listener with a hole also asks 33 times a second until its server says that it is busy, which is twice its audio. Asking less and less often helps here, but phones then concealed 4 to 13% more, so we left it.
 Not tried: a shorter cycle when bytes are short, such as one frame in four.
 
+Three more attempts, none kept. We expected that the server shed nothing on loss. It does shed, since loss doubles the queue that listeners report. The traces showed other faults:
+
+- Waves are not staggered while frames are shed. After a pause in speech they leave together, and the queue drops the same ones each time.
+- A thinned datagram names no previous frame, so listeners cannot see loss in it. A queue of 51 ms that dropped steadily counted as calm.
+- One server can stay at two frames in eight while its neighbour steps down to two frames a datagram, and admits newcomers.
+
+| The whole 24 s, unless it says otherwise | Queue of 100 ms | 250 ms |
+|---|---|---|
+| Stagger while shedding, and step down only below 20 ms of queue. For 11.5 s | 1.1 to 1.6 s, 3 seeds | 432 to 557 ms; 2 of 3 over |
+| Stagger while shedding, and count the queue double meanwhile | 1.0 to 1.3 s, 3 seeds; one let 23 newcomers in | 393 to 580; 2 of 6 over, and a third let 45 in |
+| That, and after congestion a queue of 30 ms is congestion | not run | 404 to 580; 5 of 9 over |
+| That, and from one or two frames go straight to shedding | not run | 364 to 602; 2 of 9 over |
+
+What remains at 250 ms comes mostly in the first half second, when the queue already drops and the bundles have just grown. The last row would also shed on loss alone, which may be the server's own.
+The second is the one to build on: behind 500 ms it passed 9 seeds with gaps of up to 379 ms, against 422. It passes neither shallow case, and we did not check that a server with jittery phones ever stops shedding under it.
+
+## A listener ended its own seat
+
+Behind 100 ms, 3 of 15 seeds counted an eviction, one a lost acknowledgement, and one had a gap of 6.8 s. We suspected leases that ran out. All five traces showed the same thing instead.
+After 700 ms without an answer, the listener searched, and showed its ticket to its own server. A server keeps one session for each listener, so it closed the seat and opened a standby.
+The directory dropped the listener, which went on pinging the dead session, while the busy server refused to cover for it.
+
+Two changes, each with a test in `JamTest`. A listener does not dial its own server if that was busy when last heard: overload explains the silence, and the lease still ends the wait. And one that is welcomed by its own server takes the seat at once.
+The same 15 seeds then had no eviction and no lost acknowledgement, and gaps of 1.3 to 2.7 s.
+
 ## One slow server is no jam
 
 A listener whose server was 600 ms slow, and whose standby then died, took the slow audio for a jam and repeated its requests 2 s apart. A server that was slow while another was prompt is now no witness for 3 s.

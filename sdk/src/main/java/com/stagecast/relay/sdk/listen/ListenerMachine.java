@@ -264,6 +264,10 @@ public final class ListenerMachine implements Machine {
             search.onWelcome(line, joined);
         }
         if (joined == null) {
+            Line server = lines.server();
+            if (server != null && server.server().equals(line.server())) {
+                lines.drop(server); // a server keeps only the newer session, which must take the seat at once
+            }
             lines.backups.add(line, false, nowNs);
         } else {
             sit(line, joined.generation(), nowNs);
@@ -366,7 +370,9 @@ public final class ListenerMachine implements Machine {
 
         boolean hears = hears(server, nowNs) || hears(standby, nowNs);
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
-        Line inHand = server == null ? standby : answers(server, nowNs) ? server : null;
+        // Dialling our own server ends our seat there. That finds a restarted one, but overload explains a busy one's
+        // silence.
+        Line inHand = server == null ? standby : answers(server, nowNs) || server.heard.wasBusy() ? server : null;
         Search.Goal goal = goal(moving, nowNs);
         if (goal != Search.Goal.NONE) {
             search.distrust(lines.addresses());

@@ -77,6 +77,11 @@ final class Reception {
         return busy && nowNs - audioNs < Timing.SECOND;
     }
 
+    /** Whether it was busy when it was last heard, however long ago. */
+    boolean wasBusy() {
+        return busy;
+    }
+
     boolean isLosing() {
         return lostShare > STRAINING_LOSS;
     }

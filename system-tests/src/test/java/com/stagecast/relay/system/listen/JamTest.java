@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.Bottleneck;
 import java.util.List;
@@ -112,6 +113,37 @@ class JamTest {
         show.run(12_000);
 
         assertThat(sharePlayedOver(2)).isGreaterThan(0.97);
+    }
+
+    @Test
+    void aListenerThatHearsNothingFromItsBusyServerDoesNotEndItsOwnSeat() {
+        fill();
+        limit(0.8, true);
+        show.run(2000);
+        Phone unlucky = show.phones.getFirst();
+
+        show.loses = (_, to, datagram) -> to.equals(unlucky.process.address())
+                && (datagram[0] == Datagram.AUDIO || datagram[0] == Datagram.SEALED);
+
+        for (int tenth = 0; tenth < 30; tenth++) {
+            show.run(100);
+            assertThat(show.count("listeners")).isEqualTo(LISTENERS);
+        }
+    }
+
+    @Test
+    void aListenerThatDialsItsOwnServerTakesTheSeatBackAtOnce() {
+        Show small = new Show(1, 1, 5);
+        Phone phone = small.seat(1, 20).getFirst();
+        small.loses = (_, to, datagram) -> to.equals(phone.process.address())
+                && (datagram[0] == Datagram.AUDIO || datagram[0] == Datagram.SEALED)
+                && phone.moves + small.count("standbys") == 0;
+
+        small.world.runUntil(() -> small.count("standbys") == 1, 3 * Timing.SECOND);
+        assertThat(small.count("listeners")).isZero();
+        small.run(60);
+
+        assertThat(small.count("listeners")).isOne();
     }
 
     @Test
