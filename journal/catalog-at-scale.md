@@ -36,8 +36,21 @@ The cap of 130 Mbit/s is far under a cell's egress. It is also the source's limi
 A copy is packed once for all followers and unpacked away from the audio thread. It brings the last 1,024 sealed entries, or a bridge that had just started could not help a broker that lacks a fence.
 A running role that falls behind still reads entries, 320 to a round trip, since a copy would replace every record on its audio thread.
 
-On real processes, with 75 ms added each way between two network namespaces, nine JVMs shared three cores of a busy machine, with the quick compiler only. The cell's four nodes were ready after 17.3 s before (one run),
-and 6.5 and 6.7 s now, each at the registry's version. The last of them had needed 3.7 and 4.4 s just to open its ports.
+### On real machines
+
+The registry and the brokers had one machine, and the cell three of 8 cores, 150 ms away. The catalog had 100,000 to 106,000 rooms with a speaker each, and grew by 230 entries a second.
+Seconds from exec, over three runs of e4b7786:
+
+| | Its port answers | Ready |
+|---|---|---|
+| Directory members | 0.9 to 1.7 | 3.4 to 4.1 |
+| Bridges | 1.2 to 1.8 | 3.7 to 4.3 |
+| Voice servers | 1.3 to 2.3 | 5.1 to 5.5 |
+
+Until then each said that it had not caught up. When it first said ready, each was 11 to 40 versions behind the registry, and once 78, going by readings of that a second apart; 17 are on their way at any time.
+
+The simulation had missed that a voice server is a second hop, which costs CPU and no distance: its bridge unpacked the copy and packed it again. A role that starts now offers the bytes that it received.
+On loopback and two cores, a running voice server was ready 0.94, 0.75 and 0.88 s after its bridge, and then 0.69, 0.56 and 0.62. That leaves the cell at about 5 s. It was not run on the machines again, so the aim is not shown.
 
 ## A power cut
 
@@ -59,6 +72,29 @@ The first four were read from the log of loaded classes and from Ratis's, and ti
 | A registry of one, on three cores | 4.4, 4.6, 4.4 | 3.5, 3.4, 3.1 | 2.9, 3.1, 2.8 |
 | A registry of three, on three cores between them | 10.1, 10.2 | 8.5, 8.8 | 9.6, 8.4, 7.8 |
 
-So the aim of 3 s is not met where members compete for cores, and it is not shown for a group of three where they do not.
-With the quick compiler only, the three took 5.5 s, and with the optimising one ten times later 7.9. Neither was kept, since the same process may be a directory in a stampede.
-More frequent snapshots were not built: they would shorten replay only while the state is small, and the registry's events and past answers soon make it large.
+### Five more attempts
+
+A group of three on one machine of 8 cores, with the same history. Five runs of each, in turn. Each row adds to the last that was kept.
+
+| Attempt | Seconds to a write | CPU seconds a member | Kept |
+|---|---|---|---|
+| Before | 2.30 to 2.46 | 4.2 to 4.8 | |
+| The log's TLS gets a key manager. Given a bare key, Netty built a key store for each context and stretched its empty password twice, as it once did for the API | 1.97 to 2.32 | 3.7 to 4.4 | yes |
+| A snapshot after 500 entries, or after one for each 2 KiB of the last | 1.63 to 1.76 | 3.0 to 3.2 | yes |
+| Loading BoringSSL, the curve's tables, JMX and gRPC on other threads while the cluster file is read | 1.61 to 1.79 | 3.0 to 3.3 | no |
+| The quick compiler only | 1.25 to 1.40 | 1.7 to 1.9 | no: the same process may be a directory in a stampede, or lead 10,000 rooms |
+
+The fifth was JDK 25's ahead-of-time cache, trained on this very start, and tried with one member on two cores. Under ZGC it gained nothing. Under G1 it took 1.75, 1.85 and 1.52 s beside 2.27, 1.91 and 1.63,
+which does not pay for a second kind of cache and of collector.
+
+We had dismissed frequent snapshots, since past answers soon make the state large. But replay costs by the entry, 0.2 ms in a cold process, and cannot begin before there is a leader, while a snapshot is read during Ratis's own start.
+The price is a shorter log, so a member that was away for some seconds is more often sent a snapshot. The gain shrinks as the state grows: at 20 MB, up to 10,000 entries are still replayed.
+
+`control-restarts.toml` is the case that set the aim: 14 members start at once on 32 cores, which also carry 700 rooms and their clients, and every room has a call waiting. In alternating runs:
+
+| | Seconds to a write | Hand-offs that took over 5 s |
+|---|---|---|
+| 975e6c1 | 9.1, 8.2, 6.7 | 279, 178, 100 |
+| With the two changes, and the [barrier's rest](ten-thousand-rooms.md#on-many-hosts) | 6.9, 5.1, 4.3 | 107, 69, 10 |
+
+The host withheld much time from the first pair. Audio had no gap over 36 ms in any run. So 3 s is met by an idle group with cores of its own, and missed here.

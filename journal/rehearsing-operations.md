@@ -40,6 +40,9 @@ as `NodeDown`.
 Reading the rules against the metrics found another: `log_faults_total` did not exist until it first rose, and
 `increase()` does not see a series' first value.
 
+Four rules of 0.2.0 were tried later. `RoomOverBitrate`, `GroupWaitsForMember` and `NoReserve` fired as they were, in a run that was ended halfway. Nothing in the tool could fire `CatalogOutgrowsNode`,
+so it now gives the registry the least heap and fills it with rooms. Its first try gave every member the same names, and filled a quarter. With that mended, the step fired the rule by itself; the whole tool has not run since.
+
 ## systemd
 
 Two Debian 12 guests under QEMU's software emulation took the documented steps, with a local `rsync` in place of SSH. A

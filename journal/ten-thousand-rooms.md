@@ -38,4 +38,22 @@ Staggering that might pass, but it would be another scenario. I left it.
 
 On a quicker and quiet host of 32 cores, the unchanged scenario passed at d89ae6c, whose relay was no different: the clients lagged by 45 ms, and the brokers took 2.5 cores.
 
-Not tried: the drill on many hosts, which is the right test. And comfort noise is still dear. Each such frame goes up three times, and is followed by beacons at the pace of speech.
+Comfort noise is still dear. Each such frame goes up three times, and is followed by beacons at the pace of speech.
+
+## On many hosts
+
+`final-with-rooms.toml` was rehearsed once at c7e67fb, with all 10,000 rooms and all faults, but 30,000 listeners and three voice servers a cell, on 48 machines.
+The floor by arithmetic, on each lane: 71,000 frames of speech a second, 64,000 datagrams of comfort noise, and 54,000 of pings and clock readings. That is 38,000 for each of five brokers. Each got about 45,000.
+
+The rooms were open after 17 of the 33 s that they are given. Of 88.7 million frames none broke a rule, the worst gap was 415 ms, p99 was 141 ms, and a cell rejoined in 4.1 s. The run still failed: one listener missed 6 frames of 476.
+
+**Two brokers are too many for one host's trunks.** One thread hands a host's servers their datagrams, at 5.4 µs each. While all rooms talked at the start, it fell up to 2.9 s behind on the four hosts with two working brokers, and stayed behind for 6 to 24 s.
+It kept up on the two with one. The brokers dropped 6.9 million frames as too old, and a listener waited 4.6 s for its first. That is the likely cause of the six, though the record does not say when they were lost.
+Each broker now gets a host. A thread for each server would have done too, but the rig would have gained a queue for one scenario.
+
+**The registry's leader spent half of its thread on 110 hand-offs a second.** A follower spent a sixth. Each word from a cell or a broker had it look at all 50 open fences, so the work grows as the square of the rate.
+It now rests 40 µs for each fence beyond the first. Waking only the fences that a word concerns would need no such number, but a cell's progress concerns them all.
+
+**A broker with 2,000 rooms takes 6 s to replace,** of which the last 3 are its cold spare's 4,000 handshakes. The other lane carries on meanwhile. The longest silence in a hand-off of those seconds was 2.8 s. We left it.
+
+A host's record was 673 KB, of which 430 were for its rooms. Five merged in 6 s.

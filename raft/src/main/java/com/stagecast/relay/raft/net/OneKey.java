@@ -9,7 +9,7 @@ import javax.net.ssl.X509ExtendedKeyManager;
 
 /**
  * Shows the same key to every peer. Given the bare key, Netty would put it in a key store for each TLS context, and
- * stretch that store's empty password twice, which is a third of the time until a member listens.
+ * stretch that store's empty password twice, which delays a member's start by 0.2 s.
  */
 final class OneKey extends X509ExtendedKeyManager {
     private static final String ALIAS = "member";
