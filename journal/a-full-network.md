@@ -101,7 +101,7 @@ Only trying a lower step shows whether there is room. A shallow queue answers wi
 A listener with a hole also asks 33 times a second until its server says that it is busy, which is twice its audio. Asking less and less often helps here, but phones then concealed 4 to 13% more, so we left it.
 Not tried: a shorter cycle when bytes are short, such as one frame in four.
 
-Three more attempts, none kept. We expected that the server shed nothing on loss. It does shed, since loss doubles the queue that listeners report. The traces showed other faults:
+Three more attempts, the last in two forms, and none kept. We expected that the server shed nothing on loss. It does shed, since loss doubles the queue that listeners report. The traces showed other faults:
 
 - Waves are not staggered while frames are shed. After a pause in speech they leave together, and the queue drops the same ones each time.
 - A thinned datagram names no previous frame, so listeners cannot see loss in it. A queue of 51 ms that dropped steadily counted as calm.
@@ -109,13 +109,14 @@ Three more attempts, none kept. We expected that the server shed nothing on loss
 
 | The whole 24 s, unless it says otherwise | Queue of 100 ms | 250 ms |
 |---|---|---|
+| None, with [the seat's fix](#a-listener-ended-its-own-seat) | 1.3 to 2.7 s, 15 seeds | 519 to 724 ms; 9 of 9 over |
 | Stagger while shedding, and step down only below 20 ms of queue. For 11.5 s | 1.1 to 1.6 s, 3 seeds | 432 to 557 ms; 2 of 3 over |
 | Stagger while shedding, and count the queue double meanwhile | 1.0 to 1.3 s, 3 seeds; one let 23 newcomers in | 393 to 580; 2 of 6 over, and a third let 45 in |
-| That, and after congestion a queue of 30 ms is congestion | not run | 404 to 580; 5 of 9 over |
+| That, and after congestion a queue of 30 ms is congestion. With the seat's fix | not run | 404 to 580; 5 of 9 over |
 | That, and from one or two frames go straight to shedding | not run | 364 to 602; 2 of 9 over |
 
 What remains at 250 ms comes mostly in the first half second, when the queue already drops and the bundles have just grown. The last row would also shed on loss alone, which may be the server's own.
-The second is the one to build on: behind 500 ms it passed 9 seeds with gaps of up to 379 ms, against 422. It passes neither shallow case, and we did not check that a server with jittery phones ever stops shedding under it.
+Counting the queue double is the one to build on: behind 500 ms it passed 9 seeds with gaps of up to 379 ms, against 422. It passes neither shallow case, and we did not check that a server with jittery phones ever stops shedding under it.
 
 ## A listener ended its own seat
 
