@@ -129,7 +129,7 @@ final class Backups {
     String behindForSpare(Line server, boolean jammed, long nowNs) {
         Line last = lastToPlay(server);
         boolean canAskLater =
-                last.heard.isUnsteady() && nowNs + last.rttNs() < last.heard.lastChanceNs() + Failover.STEADILY_NS;
+                last.heard.isUnsteady() && nowNs + last.rttNs() < last.heard.lastChanceNs() + Covers.STEADILY_NS;
         if (standby != null && !plays(last, nowNs) && !jammed && (!canAskLater || standby.isInDoubt(nowNs))) {
             return "";
         }

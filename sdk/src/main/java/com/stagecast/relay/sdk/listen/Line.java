@@ -210,7 +210,7 @@ final class Line implements Failover.Standby {
 
     /** For a standby that is needed as it is dialled: repeats its hello while that is young, and then asks for cover. */
     void hurry(long nowNs) {
-        if (nowNs - hurriedNs < Math.max(Failover.STEADILY_NS, jam.waitNs(nowNs))) {
+        if (nowNs - hurriedNs < Math.max(Covers.STEADILY_NS, jam.waitNs(nowNs))) {
             return;
         }
         hurriedNs = nowNs;

@@ -430,11 +430,11 @@ public final class ListenerMachine implements Machine {
                 && server.heard.isLosing()
                 && server.heard.isPlaying(nowNs)
                 && failover.state() != Failover.State.TRUSTING) {
-            failover.onServerLosing();
+            failover.trial.onServerLosing();
         }
         boolean busy = server != null && server.heard.isBusy(nowNs);
         boolean unsteady = gate.isLossy(nowNs) || (server != null && server.heard.isUnsteady());
-        failover.describeLink(unsteady, busy);
+        failover.covers.describeLink(unsteady, busy);
         Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
         Failover.Grade coverGrade = cover.grade(server == null ? cover : server.heard, nowNs);
         return Math.min(dueNs, failover.step(grade, coverGrade, moving || server == null, standby, gate.mark(), nowNs));

@@ -49,7 +49,7 @@ class FailoverTest implements Failover.Standby {
 
     @Test
     void coverIsAskedForAtOnceAndThenLessAndLessOften() {
-        failover.describeLink(false, false);
+        failover.covers.describeLink(false, false);
         assertThat(after(1, FAILING, FAILING)).isEqualTo(State.ASKING);
         assertThat(sent).singleElement().isInstanceOf(Request.Cover.class);
 
@@ -62,7 +62,7 @@ class FailoverTest implements Failover.Standby {
 
     @Test
     void onALossyLinkCoverIsAskedForSteadilyForASecond() {
-        failover.describeLink(true, false);
+        failover.covers.describeLink(true, false);
         after(1000, FAILING, FAILING);
         assertThat(sent).hasSizeBetween(23, 26).containsOnly(new Request.Cover(Mark.NONE, 0));
         sent.clear();

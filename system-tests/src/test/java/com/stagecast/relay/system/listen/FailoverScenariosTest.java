@@ -2,6 +2,7 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
@@ -39,6 +40,13 @@ class FailoverScenariosTest {
         for (Bursts bursts : Bursts.values()) {
             assertPasses(read(name).withBursts(bursts));
         }
+    }
+
+    /** Each of these schedules once broke a limit, for a cause of its own: see journal/spare.md. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 222, 399, 431, 947, 1444, 2049, 2721, 3011, 3145, 3290, 3476, 5029, 5481})
+    void aRandomScheduleMeetsItsLimits(int seed) {
+        assertPasses(Scenario.parse(RandomLosses.toToml(seed)));
     }
 
     private static void assertPasses(Scenario scenario) {
