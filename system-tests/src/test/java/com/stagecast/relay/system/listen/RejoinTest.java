@@ -54,10 +54,12 @@ class RejoinTest {
 
     @Test
     void aServerThatIsBusyWithItsOwnStartIsNotFull() {
-        Show show = new Show(1, 2, 1);
-        SimNode first = show.serverOf(show.seat(20, 20).getFirst());
-        List<SimNode> servers = show.nodes(Role.VOICE, 0);
-        SimNode starting = servers.get(1 - servers.indexOf(first));
+        Show show = new Show(1, 3, 1);
+        show.seat(20, 20);
+        SimNode starting = show.nodes(Role.VOICE, 0).stream()
+                .filter(server -> server.process().counters().get("standbys").value() > 0)
+                .findFirst()
+                .orElseThrow();
         starting.process().setLoad(1);
         show.run(2000);
 
