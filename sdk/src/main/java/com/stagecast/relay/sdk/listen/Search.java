@@ -36,7 +36,6 @@ final class Search implements Locator.Events {
     private static final long ANSWER_WAIT_NS = 1200 * Timing.MS;
 
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
-    private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
 
     /** A room that has just been made may be news to a door. */
     private static final long UNKNOWN_ROOM_PATIENCE_NS = 3 * Timing.SECOND;
@@ -62,6 +61,7 @@ final class Search implements Locator.Events {
     private @Nullable Line line;
     private long askAtNs = Long.MAX_VALUE;
     private long askedNs;
+    private long begunNs;
     private long offerWaitNs;
     private long mayHaveJoinedUntilNs;
     private long unknownRoomSinceNs;
@@ -267,6 +267,7 @@ final class Search implements Locator.Events {
     private void ask(long nowNs) {
         askAtNs = Long.MAX_VALUE;
         askedNs = nowNs;
+        begunNs = failures == 0 ? nowNs : begunNs;
         candidates = List.of();
         if (isTicketsTurn()) {
             locator.avoid("");
@@ -331,7 +332,7 @@ final class Search implements Locator.Events {
 
     private long pauseNs(long atLeastNs) {
         long jamNs = skipped == null ? 0 : 3 * jam.waitNs(env.nowNs());
-        long scatterNs = Math.min(LONGEST_PAUSE_NS, FIRST_PAUSE_NS << Math.min(failures, 8));
+        long scatterNs = Locator.longestPauseNs(FIRST_PAUSE_NS, failures == 0 ? 0 : env.nowNs() - begunNs);
         return Math.max(atLeastNs, jamNs) + Jitter.below(env, Math.max(scatterNs, jamNs));
     }
 
