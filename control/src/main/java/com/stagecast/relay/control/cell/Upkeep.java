@@ -29,6 +29,7 @@ final class Upkeep {
     private final Committer committer;
     private final Predicate<String> isCutOff;
     private final Map<String, Integer> silentRounds = new HashMap<>();
+    private final Map<String, Integer> claimsBefore = new HashMap<>();
     private final Set<Command> unfinished = new HashSet<>();
     private long roundsLed;
 
@@ -58,11 +59,14 @@ final class Upkeep {
             endRooms();
             sweep();
         }
+        claimsBefore.clear();
+        directory.tenures().forEach(tenure -> claimsBefore.put(tenure.server(), tenure.claims()));
     }
 
     private void expireSilentServers() {
         List<Long> silent = directory.tenures().stream()
                 .filter(tenure -> silentRounds.getOrDefault(tenure.server(), 0) > SILENT_ROUNDS)
+                .filter(tenure -> !isBeingEmptied(tenure))
                 .filter(tenure -> !isCutOff.test(tenure.server()))
                 .map(Tenure::id)
                 .limit(MAX_IDS_PER_COMMAND)
@@ -70,6 +74,15 @@ final class Upkeep {
         if (!silent.isEmpty()) {
             submit(new Command.Expire(silent));
         }
+    }
+
+    /**
+     * Whether a silent server's listeners are just now joining elsewhere. Unlisting half of a cell takes a second, in which
+     * those very joins would wait, so they get as long again to leave little to unlist.
+     */
+    private boolean isBeingEmptied(Tenure tenure) {
+        return tenure.claims() < claimsBefore.getOrDefault(tenure.server(), 0)
+                && silentRounds.getOrDefault(tenure.server(), 0) <= 2 * SILENT_ROUNDS;
     }
 
     private void endRooms() {

@@ -69,6 +69,23 @@ class RejoinTest {
     }
 
     @Test
+    void aDeadServersClaimsOutlastItOnlyWhileItsListenersAreJoiningElsewhere() {
+        Show show = new Show(1, 2, 1);
+        List<Phone> before = show.seat(60, 20);
+        show.kill(show.serverOf(before.getFirst()));
+        before.forEach(phone -> phone.process.kill());
+
+        for (int n = 0; n < 45; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
+            show.run(100);
+        }
+        assertThat(show.listed()).isEqualTo(60);
+
+        show.run(1000);
+        assertThat(show.listed()).isEqualTo(45);
+    }
+
+    @Test
     void anEmptyServerDrawsNoMoreOfACrowdThanTheOthers() {
         Show show = new Show(Scale.of(1, 3, 3000), 1);
         SimNode empty = show.nodes(Role.VOICE, 0).getFirst();
