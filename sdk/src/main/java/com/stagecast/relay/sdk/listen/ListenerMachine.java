@@ -292,7 +292,9 @@ public final class ListenerMachine implements Machine {
     private void onAdvice(Reply.Advice advice, long nowNs) {
         Line newest = lines.backups.newest();
         Reply.Neighbour named = advice.standby();
-        lines.backups.setSpare(advice.spare());
+        if (advice.spare() != null || silentSinceNs == 0) { // a server that is cut off knows of none
+            lines.backups.setSpare(advice.spare());
+        }
         if (named == null || (silentSinceNs != 0 && lines.backups.isTryingSpare())) {
             return;
         }
@@ -480,6 +482,8 @@ public final class ListenerMachine implements Machine {
         } else if (cellAnswers) {
             long scatterNs = Math.floorMod(seating.generation(), 1000L) * Timing.MS;
             return silentNs >= LEAVE_CELL_AFTER_NS + scatterNs ? Search.Goal.ANOTHER_CELL : Search.Goal.NONE;
+        } else if (standby != null && server != null && lines.backups.spareAtNs(server) != Long.MAX_VALUE) {
+            return Search.Goal.NONE; // the spare is quicker
         } else if (standby != null) {
             Line next = lines.backups.next();
             long inVainNs = next == null ? silentNs : Math.min(silentNs, nowNs - next.dialedNs);
