@@ -42,6 +42,9 @@ public final class Pace {
     /** Leaves time for the claims and handshakes that a lost neighbour brings with its listeners. */
     private static final double ADMIT_BELOW_LOAD = 0.8;
 
+    /** Where no larger bundle is left, the rest of the core is for pings, refusals and its own changes of speed. */
+    private static final double LAST_RESORT_LOAD = 0.73;
+
     /** Above this, a backlog hardly drains. */
     private static final double NO_SLACK_LOAD = (ADMIT_BELOW_LOAD + FULL_LOAD) / 2;
 
@@ -62,6 +65,8 @@ public final class Pace {
     private double cpu;
     private double load; // the same, smoothed
     private double audioLoad; // the part of that which is not joins
+    private double measuredSeats;
+    private double unmeasured = 1; // the factor by which the listeners outnumber those
     private double frameBytes;
     private boolean rush;
     private long waitNs;
@@ -193,12 +198,23 @@ public final class Pace {
         if (nowNs == raisedNs || nowNs - roundNs >= ROUND_NS) {
             endRound(queueNs);
         }
-        if (sheds() || (step == MOST_FRAMES && isCongested()) || loadAt(MOST_FRAMES) * growth > ADMIT_BELOW_LOAD) {
+        if (sheds() || (step == MOST_FRAMES && isCongested()) || hasNoRoomFor(growth)) {
             // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
             // A calm network may only mean that a neighbour has shed for both.
             long longestNs = wasCongested() ? NETWORK_MEMORY_NS : MEMORY_NS;
             fullUntilNs = Math.min(nowNs + longestNs, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
         }
+    }
+
+    /** Call it before each {@link #adapt}. A listener shows in the load some three rounds after it was seated. */
+    void onSeats(int seated, int joining) {
+        measuredSeats += (seated - measuredSeats) * Seats.STEP_NS / (3.0 * ROUND_NS);
+        unmeasured = Math.clamp((seated + joining) / Math.max(1, measuredSeats), 1, 1 / ADMIT_BELOW_LOAD);
+    }
+
+    private boolean hasNoRoomFor(double growth) {
+        double leastLoad = audioLoad / Math.min(LONGEST_CYCLE, fit()) / cost(framesPerDatagram());
+        return loadAt(MOST_FRAMES) * growth > ADMIT_BELOW_LOAD || leastLoad * growth * unmeasured > LAST_RESORT_LOAD;
     }
 
     private int wanted(long queueNs) {

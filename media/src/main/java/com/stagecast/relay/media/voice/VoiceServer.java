@@ -120,6 +120,7 @@ public final class VoiceServer implements Machine {
         double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
         pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
+        pace.onSeats(seated, seats.count(Seat.State.JOINING));
         pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), remote.panel.sharedNs(), growth, nowNs);
         admission.step(nowNs);
         seats.step(nowNs);
@@ -128,7 +129,9 @@ public final class VoiceServer implements Machine {
         egress.step(nowNs);
         boolean fed = audiences.isAnyFeedAlive();
         roster.setFeedAlive(fed);
-        roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested());
+        // One that is cut off loses its peers one by one, and would send all its listeners to shake hands with the
+        // rest.
+        roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested() || !fed);
         roster.peers().setOverworked(pace.lacksTimeFor(growth));
         boolean hasListeners = seated + seats.count(Seat.State.STANDING_BY) > 0;
         absences.state(
