@@ -37,6 +37,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A failover that does not wait for the listener](roll-call.md)
 - [A second loss, and a standby that has failed unseen](spare.md)
 - [The roll call on real processes](failover-on-real-processes.md)
+- [A server that comes back empty](a-server-that-comes-back-empty.md)
 - [Repeating frames against resending them](last-mile-loss.md)
 - [When asking for help is the overload](overload-at-the-last-hop.md)
 - [A full network must empty again](a-full-network.md)
