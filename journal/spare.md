@@ -40,6 +40,7 @@ The seeds are of `drill random --failover`. Each row is one seed's worst gap bef
 | When the spare takes over in a silence, the old standby is kept beside it | seed 3145: 1,191 ms | under 500 |
 | A search waits for the spare. Both had dialled one server, which keeps one session | seed 3011: 1,007 ms | under 500 |
 | It also waits for a spare that is yet to be dialled, and a server that is cut off does not take the spare away | seed 9563: 2,520 ms | under 500 |
+| A standby's first lease is a whole one, so it outlasts an application that freezes as it is dialled | seed 10013: 1,507 ms | under 500 |
 | A server that is slow while another plays is no jam | seed 3099: 766 ms | under 500 |
 | On a lossy link a beacon in speech does not put the spare off | seed 947: 579 ms | under 500 |
 | A seat that changes waves keeps its bundle's deadline | seed 3290: 148 ms | under 130 |

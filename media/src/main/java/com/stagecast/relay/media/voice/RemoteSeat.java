@@ -105,7 +105,7 @@ final class RemoteSeat extends Seat {
 
     void onHelloAgain(long nowNs) {
         if (greeting != null && spend(nowNs)) {
-            leaseEndNs = Math.min(nowNs + FIRST_LEASE_NS, greeting.helloNs() + LEASE_NS);
+            leaseEndNs = Math.min(nowNs + firstLeaseNs(), greeting.helloNs() + LEASE_NS);
             server.send(session, greeting.answer());
         }
     }
@@ -178,12 +178,17 @@ final class RemoteSeat extends Seat {
     }
 
     private void welcome(Reply.@Nullable Joined joined, Reply.Advice advice, long nowNs) {
-        leaseEndNs = nowNs + FIRST_LEASE_NS;
+        leaseEndNs = nowNs + firstLeaseNs();
         AudioKeys keys = new AudioKeys(audience.broadcast.roomKey, tagHigh, tagLow);
         long helloNs = Objects.requireNonNull(greeting).helloNs();
         greeting = new Greeting(helloNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice));
         server.send(session, greeting.answer());
         place(nowNs);
+    }
+
+    /** A standby sends nothing, so it waits as long as the listener takes it to. */
+    private long firstLeaseNs() {
+        return state() == State.STANDING_BY ? LEASE_NS : FIRST_LEASE_NS;
     }
 
     private void onPing(Request.Ping ping, long nowNs) {
