@@ -53,6 +53,7 @@ Each broker now gets a host. A thread for each server would have done too, but t
 
 **The registry's leader spent half of its thread on 110 hand-offs a second.** A follower spent a sixth. Each word from a cell or a broker had it look at all 50 open fences, so the work grows as the square of the rate.
 It now rests 40 µs for each fence beyond the first. Waking only the fences that a word concerns would need no such number, but a cell's progress concerns them all.
+In two pairs of simulated runs with 700 busy rooms, the barrier's samples in a profile fell from 286 and 517 to 67 and 123, and the hand-offs' p99 went from 620 to 623 ms. Neither change has been rehearsed again at this size.
 
 **A broker with 2,000 rooms takes 6 s to replace,** of which the last 3 are its cold spare's 4,000 handshakes. The other lane carries on meanwhile. The longest silence in a hand-off of those seconds was 2.8 s. We left it.
 
