@@ -62,7 +62,7 @@ Bouncy Castle's ChaCha block function and its Poly1305 itself (df07a2e), and all
 For 330 bytes, the library's stream took 1.10 µs, six calls of its block function 0.72, and the JDK's vectorised cipher 0.33. The JDK's needs new objects for each nonce, and Android 26 lacks it.
 
 That makes two constructions of our own from library primitives, this and the edge's `GcmSealer`. Each is tested against its specification's vectors (RFC 8439 sections 2.4.2 and A.5; cases 1 to 4 of the GCM paper),
-and against the JDK at lengths up to a whole datagram. `GcmSealer` needed no change.
+and against the JDK at lengths up to a whole datagram. `GcmSealer` needed no change, and has since [given way to BoringSSL](webrtc-packing.md#a-full-core-that-was-not-full).
 
 ## Later: native curves on voice servers
 

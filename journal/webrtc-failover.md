@@ -71,6 +71,18 @@ The browser test used to assert on Chromium's concealment, which a starved brows
 that the player accepted: nothing older than 400 ms is sent, so a step of under 100 ms means a wait of under 500. `SecondEncoderTest` times
 the other gap, a second encoder's, in the simulation.
 
+## A second takeover
+
+It is not built. Only the first of these was tried; the others are reasoning.
+
+| Option | Why not |
+|---|---|
+| A server that the answer did not list introduces itself with a check | In the early trials Chromium took it on an open network, and never behind a NAT |
+| List three servers from the start | It should work behind a NAT. Every player would cost a second standby, and the indexes would need three shares, with the lead passing from the first standby to the second |
+| The owner, once restarted, stands by for its former standby | It costs nothing in good health and would carry players through a rolling deploy. But the restarted server has forgotten which indexes it used, so it needs a share of its own, and a NAT forgets its address within 20 to 30 s |
+
+Both of the last two change the rule that keeps nonces apart. The browser client needs neither, since it connects again while the standby plays.
+
 ## A standby that was dead from the start
 
 The browser test of a second standby failed now and then. Logging the client's status showed the pattern: the failures had

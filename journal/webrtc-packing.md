@@ -6,8 +6,7 @@ A WHEP delivery cost 8 to 9 µs against 2.3 for the bundled SDK, because each fr
 
 An SRTP delivery needs the kernel's work for a datagram, about 7 µs on loopback ([the send path](send-path.md)), and a pass of AES-GCM under the player's own key, about 0.5 µs.
 That is 2.5 µs a delivery at three frames a packet, or 8,000 listeners a core. Consent checks and reports, for a player and a standby, add about 2 datagrams a second to its 17,
-which makes about 2.8 µs and 7,100. We measured 4.4 µs, so we are not near it. In a profile of 2,000 players on a crowded machine the kernel had 55%, and encryption 14%, of which GHASH's multiplication was 8%.
-The rest is flat, and I take most of it to be cache misses in the dozen objects that each player has.
+which makes about 2.8 µs and 7,100. The first attempts stopped at 4.4 µs. [The second look](#a-full-core-that-was-not-full) reached 3.0.
 
 | Attempt | Result | Verdict |
 |---|---|---|
@@ -15,6 +14,36 @@ The rest is flat, and I take most of it to be cache misses in the dozen objects 
 | The JDK's GCM, which has the processor's GHASH, in place of `GcmSealer` | 4,500 players: 3.13, 3.79 and 3.00 frames a packet, against 3.08 and 3.15 | no gain that shows, and [it leaves garbage](edges.md) |
 | AF_XDP, through the native port's queues | 6,000 players with standbys were not seated and measured within 135 s, three times | kept, since it also halves the sender threads; its gain is not measured |
 | XOR eight bytes at a time | the loop had up to 3% | kept; not measured apart |
+
+## A full core that was not full
+
+At 4,500 players every run cost 4.4 µs, whatever was changed. That is exactly one core divided by the deliveries, which should have told me sooner: something used whatever time was left.
+It was the collector. A player and its standby weighed 40 KB, half of it Bouncy Castle's GCM tables for a DTLS session that seals two or three records.
+That filled the benchmark's soft limit of 256 MiB, and ZGC then never rests. I inferred this from the heap and from the cure, and took no profile at 4,500.
+
+| Change | What it gains by itself |
+|---|---|
+| DTLS without the tables | The live heap at 2,500 players fell from 116 to 65 MB. At 4,500 the process went from the whole core to 0.68-0.74 of it. At 2,500, below the limit, it changes nothing: 3.68 and 3.59 µs |
+| One BoringSSL cipher for each thread, keyed for each packet, in place of `GcmSealer` | About 1.2 µs a packet, or 0.4 a delivery; see below |
+| Tending a connection only when something is due, and one HMAC for each thread | They had about 3% of the process's time in a profile. Not measured apart |
+| The WebRTC socket out of the epoll set | Not measured apart: the one run was on a machine with a load of 88 |
+
+The last three together took a delivery from 4.7 to 3.7 µs at 2,500 players, in one run each on that crowded machine. On an idle one, beside the old build, they made 4,500 hold in three runs of three, with the core still full.
+The old build packed 3.33 frames in one of those rounds, and did not finish the other two in 125 s.
+
+Sealing 242 bytes under 4,500 keys in turn, with the cache emptied before each pass, in six rounds:
+
+| Cipher | µs a packet | Garbage, bytes |
+|---|---|---|
+| `GcmSealer`, one for each player | 2.7 to 3.3 | 0 |
+| The JDK's, one for each player | 1.6 to 2.7 | 1,160 |
+| The JDK's, shared | 2.0 to 3.2 | 1,608 |
+| **BoringSSL's through Conscrypt, shared** | 1.6 to 2.1 | 152 |
+| The same with direct buffers, in a second series in which the row above took 1.9 to 2.4 | 2.7 to 3.4 | 152 |
+
+So the floor's 0.5 µs for encryption was a figure for a warm cache and one frame. The JDK's shared cipher is the fallback where BoringSSL cannot load.
+
+The AF_XDP benchmark had never hung. Joins are spaced by the server's spare time, so seating 5,400 takes over 90 s, and my own limit of 135 s still cut off two runs of six.
 
 ## Where packets end
 
