@@ -90,7 +90,8 @@ which does not pay for a second kind of cache and of collector.
 We had dismissed frequent snapshots, since past answers soon make the state large. But replay costs by the entry, 0.2 ms in a cold process, and cannot begin before there is a leader, while a snapshot is read during Ratis's own start.
 The price is a shorter log, so a member that was away for some seconds is more often sent a snapshot. The gain shrinks as the state grows: at 20 MB, up to 10,000 entries are still replayed.
 
-`control-restarts.toml` is the case that set the aim: 14 members start at once on 32 cores, which also carry 700 rooms and their clients, and every room has a call waiting. In alternating runs:
+`control-restarts.toml` follows the case that set the aim: 14 members start at once on 32 cores, which also carry 700 rooms and their clients, and every room has a call waiting.
+It has only 500 listeners, to spare each run the sound check's 17 s; it was written with 1,400, and never run so. In alternating runs:
 
 | | Seconds to a write | Hand-offs that took over 5 s |
 |---|---|---|
