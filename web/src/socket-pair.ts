@@ -63,7 +63,7 @@ export class SocketPair {
           this.link.receipt = receipt;
         },
         onStandby: (named, ticket) => this.#onNamed(named, ticket),
-        onYield: () => this.#takeOver(),
+        onYield: () => this.#onYield(),
         onEnded: (error) => this.#onEnded(line, error),
       },
       standsBy,
@@ -93,6 +93,11 @@ export class SocketPair {
       const isFirst = this.#watchTimer === undefined;
       this.#dialWithin(isFirst ? 0 : SPREAD_MS);
     }
+  }
+
+  /** The server means the standby that it named last. An earlier one may be frozen, and the server will ask again. */
+  #onYield(): void {
+    if (this.#dialTimer === undefined && !this.#dialled) this.#takeOver();
   }
 
   #dialWithin(withinMs: number): void {

@@ -86,3 +86,21 @@ test("a listener whose standby has not answered keeps its seat when it is told t
   assert.ok(!server.closed);
   assert.deepEqual(standby.orders(), []);
 });
+
+test("a listener does not yield to a standby that its server has given up, which may be frozen", async (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const { server, standby } = await listener(t);
+  standby.accept("b");
+  server.tell({ type: "standby", url: "https://c.example", ticket: "second" });
+  server.tell({ type: "yield" });
+  await sleep(1);
+  server.tell({ type: "yield" });
+
+  assert.ok(!server.closed);
+  assert.deepEqual(standby.orders(), []);
+
+  const next = newest().accept("c");
+  server.tell({ type: "yield" });
+
+  assert.deepEqual(next.orders(), ["!take"]);
+});

@@ -91,7 +91,11 @@ public final class SocketListener extends WebListener implements SocketLine.Even
             case "standby" ->
                 onNamed(new Named(
                         message.path("url").asText(), message.path("ticket").asText()));
-            case "yield" -> takeOver();
+            case "yield" -> {
+                if (dialled == null && standbyAtNs == NEVER) {
+                    takeOver();
+                }
+            }
             default -> {}
         }
     }
