@@ -41,6 +41,10 @@ The seeds are of `drill random --failover`. Each row is one seed's worst gap bef
 | A search waits for the spare. Both had dialled one server, which keeps one session | seed 3011: 1,007 ms | under 500 |
 | It also waits for a spare that is yet to be dialled, and a server that is cut off does not take the spare away | seed 9563: 2,520 ms | under 500 |
 | A standby's first lease is a whole one, so it outlasts an application that freezes as it is dialled | seed 10013: 1,507 ms | under 500 |
+| A standby that plays names a spare too, since the dead server cannot replace one that was used | seed 20173: 867 ms | under 500 |
+| A standby whose hello has long gone unanswered is dialled afresh, since an old hello dates its audio badly | seed 20446: 681 ms | under 500 |
+| A pong without a spare leaves the last one in place | seed 21877: 1,040 ms | 510, and under 500 once only the standby may name one |
+| A server whose subscription has run out says that it has no feed, and renews at once. The roll's calls had passed for the stream | seed 21866: 574 ms | under 500 |
 | A server that is slow while another plays is no jam | seed 3099: 766 ms | under 500 |
 | On a lossy link a beacon in speech does not put the spare off | seed 947: 579 ms | under 500 |
 | A seat that changes waves keeps its bundle's deadline | seed 3290: 148 ms | under 130 |

@@ -90,14 +90,17 @@ public final class Standbys {
      */
     public @Nullable Node spare(Claim claim, String avoid) {
         Reservation standby = claim.standby;
-        if (standby == null) {
-            return null;
-        }
+        return standby == null ? null : spare(claim.seat().room(), standby.server.name(), avoid);
+    }
+
+    /** The same, for a listener that has this other server besides. */
+    public @Nullable Node spare(long room, String other, String avoid) {
+        Node known = mesh.catalog().node(other);
         List<Reservation> wanted = new ArrayList<>(candidates);
-        wanted.remove(standby);
+        wanted.removeIf(each -> each.server.name().equals(other));
         wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
-        wanted = prefer(wanted, each -> !each.server.machine().equals(standby.server.machine()));
-        wanted = ofRoom(claim.seat().room(), wanted);
+        wanted = prefer(wanted, each -> known == null || !each.server.machine().equals(known.machine()));
+        wanted = ofRoom(room, wanted);
         double lot = env.random().nextDouble() * seatsOf(wanted);
         for (Reservation each : wanted) {
             lot -= each.server.seats();

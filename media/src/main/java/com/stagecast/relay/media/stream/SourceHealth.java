@@ -13,6 +13,9 @@ final class SourceHealth {
     /** In a silence nothing can show that the path has mended, so the doubt wears off. */
     private static final long DOUBT_NS = Timing.SECOND;
 
+    /** When it last sent a frame or a pulse. Its other messages go on after our leases have run out. */
+    long heardNs;
+
     private final IntSet liveSlots = new IntOpenHashSet();
     private boolean deliveredSincePulse;
     private long missedFrames;

@@ -88,12 +88,22 @@ public final class Subscriber {
         return source != null && health != null && source.silentNs() < withinNs && health.carries(slot, env.nowNs());
     }
 
+    /** The same for a room that is wanted. If the neighbour is there but sends no stream, the leases are renewed. */
     public boolean isAlive(Room room, long withinNs) {
-        return isAlive(router.sourceOf(room), room.slot(lane), withinNs);
+        Link source = router.sourceOf(room);
+        SourceHealth health = sources.get(source);
+        long quietNs = health == null ? 0 : env.nowNs() - health.heardNs;
+        if (source != null && quietNs >= withinNs) {
+            boolean lapsed = source.silentNs() < withinNs && quietNs >= REPEAT_INTERVAL_NS;
+            renewAtNs = lapsed && wanted.contains(room.id()) ? 0 : renewAtNs;
+            return false;
+        }
+        return isAlive(source, room.slot(lane), withinNs);
     }
 
     public void onMessage(Link from, Reader in) {
         SourceHealth health = sources.computeIfAbsent(from, _ -> new SourceHealth());
+        health.heardNs = env.nowNs();
         switch (StreamMessage.read(in)) {
             case FRAMES -> onFrames(from, health, in);
             case PULSE -> health.onPulse(in, env.nowNs());

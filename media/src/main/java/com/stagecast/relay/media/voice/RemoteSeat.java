@@ -211,6 +211,8 @@ final class RemoteSeat extends Seat {
             if (advice.standby() == null && server.standbys.shouldMove(claim())) {
                 askToMove(false);
             }
+        } else if (plays()) { // its own server cannot replace a spare that it has used
+            advice = new Reply.Advice(null, introduce(server.standbys.spare(audience.room, behind, "")));
         }
         boolean onPanel = state() == State.SEATED
                 && server.panel.onReport(

@@ -15,6 +15,7 @@ final class Backups {
     private boolean nextIsSpare;
     private long nextAnsweredNs;
     private long spareTriedNs;
+    private boolean mayStepIn; // for a missing standby, once each time that it is named
     private String failed = "";
 
     @Nullable
@@ -34,7 +35,8 @@ final class Backups {
     }
 
     boolean hasSpare() {
-        return spare != null && (standby == null || !spare.name().equals(standby.server()));
+        return spare != null
+                && (standby == null || standby.keys() == null || !spare.name().equals(standby.server()));
     }
 
     boolean isTryingSpare() {
@@ -53,8 +55,10 @@ final class Backups {
         return news;
     }
 
-    void setSpare(Reply.@Nullable Neighbour named) {
-        spare = named;
+    /** A server that is cut off knows of none, and then the last is still the best guess. */
+    void onSpareNamed(Reply.@Nullable Neighbour named) {
+        spare = named == null ? spare : named;
+        mayStepIn |= named != null;
     }
 
     /** Takes a line that has been dialled, or has answered. The standby that there is stays until {@link #settle} says. */
@@ -69,8 +73,7 @@ final class Backups {
         }
         nextAnsweredNs = line.keys() != null ? nowNs : Long.MAX_VALUE;
         // One server keeps only one session.
-        if (standby == null
-                || (!nextIsSpare && (standby.keys() == null || standby.server().equals(line.server())))) {
+        if (standby == null || standby.server().equals(line.server()) || (!nextIsSpare && standby.keys() == null)) {
             promote();
         }
     }
@@ -110,16 +113,16 @@ final class Backups {
         if (spare == null || !hasSpare() || isTryingSpare() || spare.name().equals(server.server())) {
             return Long.MAX_VALUE;
         } else if (standby == null) {
-            return 0;
+            return mayStepIn ? 0 : Long.MAX_VALUE;
         }
-        return Math.min(ifUntried(silentAtNs(lastToPlay(server))), ifUntried(standby.doubtAtNs()));
+        long doubtAtNs = spare.name().equals(standby.server()) ? Long.MAX_VALUE : standby.doubtAtNs();
+        return Math.min(ifUntried(silentAtNs(lastToPlay(server))), ifUntried(doubtAtNs));
     }
 
     Reply.@Nullable Neighbour trySpare(long nowNs) {
-        Reply.Neighbour tried = spare;
-        spare = standby == null ? null : spare;
         spareTriedNs = nowNs;
-        return tried;
+        mayStepIn &= standby != null;
+        return spare;
     }
 
     /**

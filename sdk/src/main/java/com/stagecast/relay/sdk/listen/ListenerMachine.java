@@ -286,15 +286,15 @@ public final class ListenerMachine implements Machine {
             lines.setOnPanel(pong.onPanel());
             lines.reports.onPong(pong.askedNs());
             onAdvice(pong.advice(), nowNs);
+        } else if (line == lines.standby()) {
+            lines.backups.onSpareNamed(pong.advice().spare());
         }
     }
 
     private void onAdvice(Reply.Advice advice, long nowNs) {
         Line newest = lines.backups.newest();
         Reply.Neighbour named = advice.standby();
-        if (advice.spare() != null || silentSinceNs == 0) { // a server that is cut off knows of none
-            lines.backups.setSpare(advice.spare());
-        }
+        lines.backups.onSpareNamed(advice.spare());
         if (named == null || (silentSinceNs != 0 && lines.backups.isTryingSpare())) {
             return;
         }
