@@ -18,10 +18,35 @@ and 303 and 304 ms when only the listener's own socket went deaf. That last case
 
 A native ticket's sealed part travels in the clear, so a browser must show its secret too.
 
+Half of a drill's `yield` messages reached a client that was still dialling the standby just named, and it moved to its earlier one. That may be the very server whose silence caused the crowding.
+A client now passes such a message over. [A gap of 2,140 ms](../docs/performance.md#websockets) led to this, though no trace ties the two together.
+
 ## Cost
 
-All runs are single, over TLS and a veth pair, so the kernel's part includes the receiver's TCP. The machine had 32 virtual cores and a load of 35 to 50,
-which makes the tails doubtful. A bundle of n frames holds a frame back by up to 20 (n - 1) ms.
+All figures are over TLS and a veth pair, so the kernel's part includes the receiver's TCP. A bundle of n frames holds a frame back by up to 20 (n - 1) ms.
+
+### The floor
+
+A bare C loop wrote 352 bytes, which is three frames in a TLS record, to each of 3,000 loopback sockets every 60 ms. Another core read them. These are three rounds, in µs a write:
+
+| `send`, BBR | CUBIC | Reno | io_uring, one call a pass |
+|---|---|---|---|
+| 9.8, 9.1, 8.2 | 9.9, 9.2, 8.6 | 9.7, 8.6, 9.3 | 7.6, 8.8, 7.8 |
+
+So the floor is 3 µs a delivery at three frames, or 6,600 listeners on a full core. In the server's profile about half of the kernel's part is the receiver's, which a real network would not charge.
+The congestion controller makes no difference. io_uring saves 0.3 to 2.2 µs of a write's 17, and was not built.
+
+A profile of 2,500 listeners with as many standbys, in shares of the core:
+
+| The socket thread in the kernel | BoringSSL and libc | Its Java | The voice thread's Java | Compilers | Idle |
+|---|---|---|---|---|---|
+| 46% | 10% | 5% | 3% | 12% | 14% |
+
+That is 11 µs a write in the kernel, statuses and the clients' answers included, 2 in BoringSSL and 1.3 in Java.
+
+### Attempts
+
+These are single runs with no standbys, on a machine with 32 cores and a load of 35 to 50, which makes the tails doubtful.
 
 | Attempt | Cores | Listeners | Frames a record | µs a delivery | p50, p99 in ms | Held |
 |---|---|---|---|---|---|---|
@@ -34,12 +59,25 @@ which makes the tails doubtful. A bundle of n frames holds a frame back by up to
 | 4. Ask for four frames | 1 | 2,500 | 4 | 6.2 | 49, 140 | no |
 | A thread for each core | 4, of which 1.9 were used | 4,500 | 3 | 8.6 | 70, 192 | no |
 
-From the second attempt on every listener got every frame, and what failed was the p99 of 100 ms. In the last run the listeners had three cores and needed 2.5.
-So 2,500 on a core is a miss here, and three times that on four cores has not been tried.
+After the third, Java took about 7 µs a write, with no method over 3%, and statuses cost the voice thread 8% of the core. The fifth attempt made four changes:
 
-**The floor.** In a profile of the third attempt the socket thread spent 38% of the core in the kernel and 23% in compiled Java, with no method over 3%.
-That is about 11 and 7 µs a write. The kernel alone would allow 5,500 listeners at three frames. Statuses cost the voice thread 8%, and the compiler still took 4 to 10%.
-Calling the TLS engine without Netty's handler, and fewer statuses, are untried.
+- BoringSSL and epoll replace the JDK's TLS and selector on the edge.
+- `Shortcut` seals a record and sends it with no walk down Netty's pipeline, unless something waits there.
+- Statuses are made in 50 groups a second. Each had a timer of its own, and woke two threads.
+- A pass visits only the sockets that play, and not those that stand by.
+
+They were made together, so **what each gains by itself was not measured**. Java's and TLS's part of a write fell from about 7 µs to 3.3.
+The next runs are single too, with standbys, on a quiet machine. [performance.md](../docs/performance.md#websockets) has the repeated ones.
+
+| Cores | Listeners | Frames a record | µs a delivery | p50, p99 in ms | Held |
+|---|---|---|---|---|---|
+| 1 | 2,500 | 3 | 5.7 | 27, 53 | yes |
+| 1 | 3,300 | 3.01 | 5.4 | 28, 59 | yes |
+| 4 | 7,500 | 3 | 5.9 | 27, 55 | yes |
+
+**The goal of 4,000 is missed.** At three frames it would need more than the core. At four it takes about nine tenths, and p99 was 106 to 134 ms, with a warm-up of only 5 s.
+
+How much of the earlier misses was the server's is not known. The simulated listeners shared three cores then, and the benchmark did not report their socket threads' lag. On three crowded cores the fifth attempt also missed at 2,000, with 122 ms.
 
 ## What went wrong on the way
 
@@ -47,3 +85,7 @@ Calling the TLS engine without Netty's handler, and fewer statuses, are untried.
   and the core stayed full with 1,031 seated. A port now closes a newcomer before any work when half a second's worth waits.
 - A mixed drill on four crowded cores lost 13% of the sockets' frames, and the relay looked guilty. The rig's own socket thread was up to 1.8 s behind, and nothing measured it.
   Such a run is now void. The servers' socket threads lagged there too, more than their UDP threads did.
+- BBR's pacing was suspected of the long tail. The sockets' pacing rates were over 10 Gbit/s.
+- Handshakes were put in single file, for fear that BoringSSL would sign on the socket's thread. A profile showed that it signs on the handshakes' own.
+- With standbys the benchmark collapsed while it seated listeners, at 1,500 on three cores of load. Its threads fell behind, so its listeners asked for cover, which gave it more to read.
+  It now seats 100 a second for each core of the server, and its threads are not woken for each read. It needs about seven cores of load for 2,500.
