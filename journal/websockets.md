@@ -88,4 +88,4 @@ How much of the earlier misses was the server's is not known. The simulated list
 - BBR's pacing was suspected of the long tail. The sockets' pacing rates were over 10 Gbit/s.
 - Handshakes were put in single file, for fear that BoringSSL would sign on the socket's thread. A profile showed that it signs on the handshakes' own.
 - With standbys the benchmark collapsed while it seated listeners, at 1,500 on three cores of load. Its threads fell behind, so its listeners asked for cover, which gave it more to read.
-  It now seats 100 a second for each core of the server, and its threads are not woken for each read. It needs about seven cores of load for 2,500.
+  It now seats 100 a second for each core of the server, and its threads are not woken for each read. Seven cores of load were enough for 2,500.
