@@ -45,6 +45,7 @@ The seeds are of `drill random --failover`. Each row is one seed's worst gap bef
 | A standby whose hello has long gone unanswered is dialled afresh, since an old hello dates its audio badly | seed 20446: 681 ms | under 500 |
 | A pong without a spare leaves the last one in place | seed 21877: 1,040 ms | 510, and under 500 once only the standby may name one |
 | A server whose subscription has run out says that it has no feed, and renews at once. The roll's calls had passed for the stream | seed 21866: 574 ms | under 500 |
+| A second dead line to the same server is reported at once too | seed 25695: 2,374 ms | 292 |
 | A server that is slow while another plays is no jam | seed 3099: 766 ms | under 500 |
 | On a lossy link a beacon in speech does not put the spare off | seed 947: 579 ms | under 500 |
 | A seat that changes waves keeps its bundle's deadline | seed 3290: 148 ms | under 130 |
@@ -66,6 +67,8 @@ With no fault, standbys are to send under 1% of the audio. The 44 schedules with
 
 Limiting any catch-up to a bundle and seven frames took the eight worst schedules from a mean of 1.4% to 0.9%, and the spare that plays at once gave about as much back.
 What remains is mostly a link's first burst, before it is known to be unsteady. The runs last 15 s, so that weighs more than in a real show.
+
+Far, lossy links that stall are where the spare costs most, since it must play at once there. In `phones-in-tunnels` it took the share from 2.8% to 7.3%. Telling it to rest as soon as another is heard, before it has answered, brought that to 4.5%.
 
 Not built: a standby that ignores a lone request while its other wards of that server are content. It would remove nearly every false alarm in a large room. But a server that loses half its datagrams makes lone
 requests too, and they would then wait past 500 ms. A promise comes before a share.

@@ -17,6 +17,7 @@ final class Backups {
     private long spareTriedNs;
     private boolean mayStepIn; // for a missing standby, once each time that it is named
     private String failed = "";
+    private long failedId;
 
     @Nullable
     Line standby() {
@@ -48,10 +49,11 @@ final class Backups {
         return failed;
     }
 
-    /** Says whether that is news. */
-    boolean onFailed(String server) {
-        boolean news = !failed.equals(server);
-        failed = server;
+    /** Says whether that is news. A second line to the same server is. */
+    boolean onFailed(Line line) {
+        boolean news = failedId != line.id || !failed.equals(line.server());
+        failed = line.server();
+        failedId = line.id;
         return news;
     }
 
@@ -83,10 +85,16 @@ final class Backups {
      * play stays. A spare that was dialled for nothing is left.
      */
     void settle(@Nullable Line server, long nowNs) {
-        if (next == null || standby == null || plays(standby, nowNs)) {
+        if (next == null || standby == null) {
             return;
         }
         boolean hearsServer = plays(server, nowNs);
+        if (nextIsSpare && (hearsServer || plays(standby, nowNs))) {
+            next.callOff(nowNs);
+        }
+        if (plays(standby, nowNs)) {
+            return;
+        }
         boolean answered = next.keys() != null;
         if (!hearsServer && !plays(next, nowNs) && nowNs - Timing.MAX_AGE_NS < nextAnsweredNs) {
             next.hurry(nowNs);

@@ -222,6 +222,14 @@ final class Line implements Failover.Standby {
         }
     }
 
+    /** For one that is not needed after all. Its hello may have been held up, and be about to start it. */
+    void callOff(long nowNs) {
+        boolean mayStart = keys == null && nowNs - restedNs >= Covers.STEADILY_NS && !isInDoubt(nowNs);
+        if (mayStart || playsOn()) {
+            rest();
+        }
+    }
+
     /** Whether a ping or the handshake should have been answered by now. */
     boolean isInDoubt(long nowNs) {
         return nowNs >= doubtAtNs();

@@ -90,7 +90,7 @@ final class Lines {
             Line.hangUp(former);
             former = server;
             formerUntilNs = nowNs + OVERLAP_NS;
-            backups.onFailed(server.server());
+            backups.onFailed(server);
             left = server.address;
         }
         backups.onSeated(line);
@@ -196,7 +196,7 @@ final class Lines {
     private long tendServer(Line line, int repeats, long nowNs) {
         Line newest = backups.newest();
         if (newest != null && newest.unansweredNs(nowNs) >= STANDBY_SILENT_NS + 2 * gate.jam.waitNs(nowNs)) {
-            if (backups.onFailed(newest.server())) {
+            if (backups.onFailed(newest)) {
                 line.pingSoon();
             }
             newest = null;
