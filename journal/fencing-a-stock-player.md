@@ -36,3 +36,13 @@ since it dated the successor's first frame too late. And within one thread it we
 | **The kernel's time of arrival on the listener's host** | Chosen. It is never before the packet left, and has neither the link model nor the lag in it |
 
 The real network's delay still counts against the last speaker. It also delays the successor's first stamp, which would hide an overlap of that size, but that stamp is the earliest among thousands of players.
+
+## Two more runs
+
+In the first, one host of listeners was starved: a thread with top priority woke 32 ms late in its median second, against 9 to 12 on three others. The kernel stamped its packets over 400 ms after capture, from several servers, while no other host had a late frame.
+One of its players had the last speaker 4.6 ms *before* the next, which the clocks' error of 10 ms turns into a fenced frame. So the new rule does count a slow network against the relay, and that run failed.
+
+For the second, 65 machines each hashed and slept on every core for 10 s. Three were plainly slow, and those and four more were left out. The scenario, its seed and its limits were the same. It passed, with clocks known to 12 ms.
+Sender threads dropped 758 packets at their deadline. A packet that passes the first check with a millisecond to spare is dropped there too, so that count does not show an overlap that was prevented.
+
+WHEP players still miss 3 frames in 100,000 outside faults, where the other kinds miss none. The worst were on one server. I did not find the cause.
