@@ -79,4 +79,5 @@ requests too, and they would then wait past 500 ms. A promise comes before a sha
 - We first dropped the spare once it had been dialled. A false alarm then used it up, a second before it was needed.
 - Not waiting for the outage's hole lost frames at first: the server's next frame overtook the standby's bundle, and nothing marked the hole as worth waiting for. A listener now waits for any hole while the other server plays.
 - We first kept a restarted server off the roll for a second. A newcomer put it back sooner.
+- Dialling a silent standby afresh at once raced its first hello, and the server kept the wrong one of the two (seed 31817, 543 ms).
 - Advice was ignored while two servers played. The spare that came with it was not, and could be the standby itself, so a listener dialled its own new server and ended its seat.

@@ -123,8 +123,11 @@ final class Backups {
         } else if (standby == null) {
             return mayStepIn ? 0 : Long.MAX_VALUE;
         }
-        long doubtAtNs = spare.name().equals(standby.server()) ? Long.MAX_VALUE : standby.doubtAtNs();
-        return Math.min(ifUntried(silentAtNs(lastToPlay(server))), ifUntried(doubtAtNs));
+        long silentAtNs = ifUntried(silentAtNs(lastToPlay(server)));
+        // A second hello to one server must not race the first, which would end its session.
+        return spare.name().equals(standby.server())
+                ? Math.max(silentAtNs, standby.doubtAtNs())
+                : Math.min(silentAtNs, ifUntried(standby.doubtAtNs()));
     }
 
     Reply.@Nullable Neighbour trySpare(long nowNs) {

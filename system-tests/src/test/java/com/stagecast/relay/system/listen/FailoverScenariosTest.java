@@ -47,7 +47,7 @@ class FailoverScenariosTest {
     @ValueSource(
             ints = {
                 3, 222, 399, 431, 947, 1444, 2049, 2721, 3011, 3145, 3290, 3476, 5029, 5481, 9563, 10013, 20173, 20446,
-                21866, 21877, 25695
+                21866, 21877, 25695, 31817
             })
     void aRandomScheduleMeetsItsLimits(int seed) {
         assertPasses(Scenario.parse(RandomLosses.toToml(seed)));
