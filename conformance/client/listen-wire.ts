@@ -38,7 +38,13 @@ export function writePing(
   avoid: string,
   strainMs?: number,
 ): Buffer {
-  const ping = new Writer().u8(Request.PING).varint(askedUs).bool(wantsSeat).u8(0).text(other).text(avoid);
+  const ping = new Writer()
+    .u8(Request.PING)
+    .varint(askedUs * 1000)
+    .bool(wantsSeat)
+    .u8(0)
+    .text(other)
+    .text(avoid);
   return (strainMs === undefined ? ping : ping.varint(strainMs)).done();
 }
 
@@ -68,7 +74,7 @@ export type Welcome = ReturnType<typeof readWelcome>;
 
 export function readPong(reader: Reader) {
   return {
-    askedUs: reader.varint(),
+    askedUs: reader.varint() / 1000,
     serverUs: reader.varint(),
     onPanel: reader.u8() !== 0,
     ...readAdvice(reader),

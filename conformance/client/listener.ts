@@ -219,8 +219,12 @@ export class Listener {
   }
 
   private offered(seat: Seat, standby: Standby): void {
-    if (seat === this.main && !this.spare && nowMs() >= this.spareAtMs)
-      this.spare = this.dial(standby.address, this.ticket, seat.name, standby);
+    // A standby that is still being dialled gets its chance first.
+    const keepsOld = this.spare && (this.spare.name ?? standby.name) === standby.name;
+    if (seat !== this.main || keepsOld || nowMs() < this.spareAtMs) return;
+    this.spare?.leave();
+    this.coveredMs = 0;
+    this.spare = this.dial(standby.address, this.ticket, seat.name, standby);
   }
 
   private moved(seat: Seat, leaveCell: boolean): void {
