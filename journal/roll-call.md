@@ -74,7 +74,7 @@ Not tried: a standby that sees many listeners of one server ask could start the 
 
 ## Size
 
-Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen` fell from 198 to about 155. We had hoped to lose half.
+Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen` fell from 198 to about 155. We had hoped to lose half. With [the spare](spare.md) and the work on joins and on load, they are 168 again.
 
 ## Wrong guesses
 
@@ -86,4 +86,4 @@ Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen
 
 ## What is still missed
 
-[promises.md](../docs/promises.md#known-misses) has the list.
+[spare.md](spare.md) mends second losses and failed standbys. [promises.md](../docs/promises.md#known-misses) has what is left.

@@ -53,6 +53,22 @@ The seeds are of `drill random --failover`. Each row is one seed's worst gap bef
 
 Two plain bugs came out of the same traces. A server that woke in a silence sent beacons without end, for frames that had expired (seed 431). And a listener never left a server that had lost datagrams before it died, if its own link was lossy too.
 
+## Fresh schedules
+
+Each row is 2,000 seeds that had not been run before. Every gap that a row found was traced, and all but the last fixed, before the next.
+
+| Commit | Seeds from | Over a limit on gaps | Worst of those | Over the standbys' 1% |
+|---|---|---|---|---|
+| 4a23490, before the spare | 1 | 78 | 3.8 s | 103 |
+| 5041679 | 20,001 | 4 | 1,040 ms | 15 |
+| c15153c | 30,001 | 1 | 543 ms | 4 |
+| ee39c96 | 40,001 | 1 | 676 ms | 4 |
+
+The last is seed 41010, in a cell of two. The other server had restarted, and the listener's uplink then lost every datagram for over 2 s, so its handshake was still unanswered when its own server died.
+The hello that got through was old, which dated the audio as too late until a ping came back. There was no third server to be the spare. Dialling a standby afresh once it is in doubt would help, if the two hellos cannot race.
+
+One rule of the judge was relaxed on the way, after seeds 3893 and 5444 failed on it. A newcomer who never hears is no longer charged the time in its own link's bursts and stalls, as no other gap is.
+
 ## Cheaper false alarms
 
 With no fault, standbys are to send under 1% of the audio. The 44 schedules without a fault among seeds 1 to 400, with the changes added in turn:
