@@ -89,5 +89,6 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What a simulated listener costs](simulated-listeners.md)
 - [A drill on many hosts with no conductor](drills-on-hosts.md)
 - [An access network for a million simulated listeners](trunks.md)
+- [The final at its full size, and the stampede that was in its way](the-final-at-full-size.md)
 - [Climbing from one machine to a full cell](climbing-to-a-cell.md)
 - [The runs of 0.1.0](runs-of-0.1.0.md)

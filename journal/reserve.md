@@ -45,5 +45,5 @@ fill the standby once if the whole cell pinged. That converges with no state and
 | `OVERLOADED` in a cluster a quarter full | A server that woke from a pause was offered while it still refused everybody, to read its socket | It skips one report |
 | `UNAVAILABLE` for a room that had just opened | An ended room has no feed, so servers that carried only that one said that they had none | Ended rooms do not count |
 
-A server with a line at its door used to claim 200 free seats, and one with a full network 20. It now offers what it has just shown that it can take. That has run only in simulation.
+A server with a line at its door used to claim 200 free seats, and one with a full network 20. It now offers what it has just shown that it can take. On real machines that [herded a stampede](the-final-at-full-size.md).
 `Intake` stays as it was: [its damping](a-flood-of-joins.md) was found on real processes, and a simpler rule had already lost there.

@@ -19,6 +19,27 @@ These are the runs behind the figures that [performance.md](../docs/performance.
 
 Run in turn with c754019, 69f3693 joined 1,710, 3,014, 2,614 and 2,409 a second at the same four rates. The tag `baseline` idled on 0.65, 0.48 and 0.39 of a core, not side by side with the later build.
 
+## The final
+
+One run each, of [this scenario](../docs/results/final-0.1.0.toml). The bundled one had 141 machines with 690 cores, most of which played listeners or carried the machines' tunnelled network.
+
+| | [Bundled](../docs/results/final-0.1.0.json) | [One frame a datagram](../docs/results/final-unbundled.json) |
+|---|---|---|
+| Listeners; how many crossed a network hop | 150,000; all | 100,000; 9,746 |
+| Frames a datagram, repairs included | 2.8 | 1.0 |
+| Voice servers | 42, each on a machine of 6 cores | 114, each beside its listeners on 4 or 6 cores |
+| Other machines | 75 for listeners, 18 for directories and bridges, 5 for the registry and brokers, 1 for speakers | 18, 5 and 1 likewise |
+| Frames played and checked | 940,095,000, with no violation | 627,706,443, with no violation |
+| Worst gap; on clean links | 387 ms; 382 ms | 362 ms; 162 ms |
+| Latency, p99 of the worst cell | 134 ms | 87 ms |
+| Delivered; to the worst listener | 99.9999%; 99.64% | 99.9999%; 99.91% |
+| All hear again when a cell rejoins; when one is lost | 3.2 s; 2.4 s | 2.1 s; 2.0 s |
+| Audio to the departed stops after | 7.3 s | 7.2 s |
+| Frames lost in faults | 207, all as the lost cell's listeners arrived | 0 |
+| Cores used, on average | broker 0.3, bridge 0.5, directory 2.8, voice 18.8, registry 1.2 | 0.3, 0.6, 2.7, 42.6, 1.2 |
+
+The machines had an MTU of 1,500, and speeds that varied by up to a factor of two. Listeners were kept off the slowest.
+
 ## Why the final stopped at 150,000
 
 That run took 141 virtual machines with 690 cores. At that rate the full size needed about 1,100 machines and 5,500 cores. We could rent at most 2,048 cores, and were given 789:
