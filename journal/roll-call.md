@@ -74,7 +74,7 @@ Not tried: a standby that sees many listeners of one server ask could start the 
 
 ## Size
 
-Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen` fell from 198 to about 155. We had hoped to lose half. With [the spare](spare.md) and the work on joins and on load, they are 168 again.
+Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen` fell from 198 to about 155. We had hoped to lose half. With [the spare](spare.md) and the work on joins and on load, they are 171 again.
 
 ## Wrong guesses
 
