@@ -19,7 +19,13 @@ and 303 and 304 ms when only the listener's own socket went deaf. That last case
 A native ticket's sealed part travels in the clear, so a browser must show its secret too.
 
 Half of a drill's `yield` messages reached a client that was still dialling the standby just named, and it moved to its earlier one. That may be the very server whose silence caused the crowding.
-A client now passes such a message over. [A gap of 2,140 ms](../docs/performance.md#websockets) led to this, though no trace ties the two together.
+A client now passes such a message over. The second of these runs of `four-websocket.toml` led to this, though no trace ties the two together. [Three runs since](../docs/performance.md#websockets), on another machine, passed.
+
+| Run | Gap at the pause, ms | At the kill | Worst of the run | Frames lost in faults | Verdict |
+|---|---|---|---|---|---|
+| 1 | 242 | 358 | 486 | 2 | void: the clients lagged by 219 ms |
+| 2 | 2,140 | 172 | 2,140 | 180 | failed |
+| 3 | 207 | 289 | 396 | 3 | passed |
 
 ## Cost
 
