@@ -8,6 +8,7 @@
   <name>Stagecast relay</name>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>sim</module>
     <module>sdk</module>
@@ -122,6 +123,12 @@
         <groupId>com.stagecast</groupId>
         <artifactId>relay-drill</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.jspecify</groupId>
