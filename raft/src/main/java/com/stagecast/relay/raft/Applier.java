@@ -133,6 +133,7 @@ final class Applier extends BaseStateMachine {
             return;
         }
         bytesSinceSnapshot.set(0);
+        setup.impairment().beforeSnapshot();
         Archive archive = new Archive(setup.group().name(), configuration.toByteArray(), capture.state(), List.of());
         adopt(directory.snapshots().write(capture.last(), archive), archive);
         directory.snapshots().prune();

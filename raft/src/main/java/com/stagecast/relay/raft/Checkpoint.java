@@ -3,10 +3,12 @@ package com.stagecast.relay.raft;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -18,12 +20,13 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Puts each of Raft's calls to the {@link Gate}. A call that it stops fails as if the member were down. */
 final class Checkpoint {
     private final Gate gate;
     private final Impairment impairment;
+    private final Acknowledgements acknowledgements;
+    private final SnapshotIntake intake;
     /** Ratis lets go of its own lock between checking an append and making it, so a vote could slip in between. */
     private final Object inbound = new Object();
 
@@ -33,15 +36,19 @@ final class Checkpoint {
     private long electionTerm;
     private long electionStartNs;
 
-    Checkpoint(Gate gate, Impairment impairment) {
+    Checkpoint(Gate gate, Impairment impairment, Snapshots snapshots, Consumer<Throwable> onFault) {
         this.gate = gate;
         this.impairment = impairment;
+        acknowledgements = new Acknowledgements(onFault);
+        intake = new SnapshotIntake(snapshots, acknowledgements, impairment, onFault);
     }
 
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerProtocol voter) throws IOException {
         long startNs = request.getPreVote() ? System.nanoTime() : startOfElection(request.getCandidateTerm());
         impairment.beforeExchange(request.getServerRequest().getReplyId().toStringUtf8());
         checkVote(request);
+        // A leader counts itself by its flush index.
+        acknowledgements.awaitIdle(Gate.VOTE_LIFE);
         RequestVoteReplyProto reply;
         asking.put(Thread.currentThread(), request.getCandidateTerm());
         try {
@@ -98,7 +105,10 @@ final class Checkpoint {
         hear(call);
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
             synchronized (inbound) {
-                return self.appendEntriesAsync(request);
+                return acknowledgements.correct(
+                        request,
+                        self.appendEntriesAsync(request),
+                        division(self).getRaftLog());
             }
         }
         // As the member would have answered had it remembered its term. The leader then steps down.
@@ -120,29 +130,12 @@ final class Checkpoint {
             throw new IOException("the sender no longer leads");
         }
         synchronized (inbound) {
-            makeWayFor(
-                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()),
-                    self.getDivision(self.getGroupIds().iterator().next()));
-            return self.installSnapshot(request);
+            return intake.take(request, self, division(self));
         }
     }
 
-    /**
-     * Ratis installs a snapshot as if the log ended before it, and drops the writes that are still queued. A snapshot's last
-     * entry is committed: a log that has it needs no snapshot, and one that has another there is wrong from there on.
-     */
-    private static void makeWayFor(TermIndex snapshotEnd, RaftServer.Division self) throws IOException {
-        RaftLog log = self.getRaftLog();
-        TermIndex last = log.getLastEntryTermIndex();
-        if (self.getInfo().isLeader() || (last != null && last.getIndex() > log.getFlushIndex())) {
-            throw new IOException("this member is still writing its log");
-        }
-        TermIndex own = log.getTermIndex(snapshotEnd.getIndex());
-        if (snapshotEnd.equals(own)) {
-            log.updateCommitIndex(snapshotEnd.getIndex(), snapshotEnd.getTerm(), false);
-        } else if (own != null) {
-            log.truncate(snapshotEnd.getIndex()).join();
-        }
+    private static RaftServer.Division division(RaftServer self) throws IOException {
+        return self.getDivision(self.getGroupIds().iterator().next());
     }
 
     private void hear(RaftRpcRequestProto call) throws IOException {

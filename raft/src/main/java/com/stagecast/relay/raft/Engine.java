@@ -120,8 +120,8 @@ final class Engine implements AutoCloseable {
                                 this::setMembers,
                                 Call.BACKUP,
                                 _ -> backup.get()))));
-        Checkpoint checkpoint = new Checkpoint(gate, setup.impairment());
-        transport = new Transport(parameters, checkpoint, setup.impairment(), directory.snapshots(), fault::complete);
+        Checkpoint checkpoint = new Checkpoint(gate, setup.impairment(), directory.snapshots(), fault::complete);
+        transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.name()))

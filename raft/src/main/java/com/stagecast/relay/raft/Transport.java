@@ -1,12 +1,10 @@
 package com.stagecast.relay.raft;
 
 import com.stagecast.relay.raft.net.Impairment;
-import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +12,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -35,9 +30,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
@@ -47,27 +39,18 @@ import org.jspecify.annotations.Nullable;
  * version is pinned, and the tests of lost disks must pass before it is raised.
  */
 final class Transport implements ServerFactory {
-    private static final Duration CUT_LINK_PAUSE = Duration.ofMillis(20);
-
     private final GrpcFactory grpc;
     private final Checkpoint checkpoint;
     private final Impairment impairment;
-    private final Snapshots snapshots;
     private final Consumer<Throwable> onFault;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
     private final Set<RaftPeerId> redialling = ConcurrentHashMap.newKeySet();
     private volatile @Nullable GrpcServicesImpl services;
 
-    Transport(
-            Parameters parameters,
-            Checkpoint checkpoint,
-            Impairment impairment,
-            Snapshots snapshots,
-            Consumer<Throwable> onFault) {
+    Transport(Parameters parameters, Checkpoint checkpoint, Impairment impairment, Consumer<Throwable> onFault) {
         this.grpc = new GrpcFactory(parameters);
         this.checkpoint = checkpoint;
         this.impairment = impairment;
-        this.snapshots = snapshots;
         this.onFault = onFault;
     }
 
@@ -81,7 +64,7 @@ final class Transport implements ServerFactory {
         RaftServer inbound = proxy(RaftServer.class, (method, arguments) -> switch (method.getName()) {
             case "requestVote" -> checkpoint.vote((RequestVoteRequestProto) arguments[0], server);
             case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0], server);
-            case "installSnapshot" -> install((InstallSnapshotRequestProto) arguments[0], server);
+            case "installSnapshot" -> checkpoint.install((InstallSnapshotRequestProto) arguments[0], server);
             default -> method.invoke(server, arguments);
         });
         services = (GrpcServicesImpl) grpc.newRaftServerRpc(inbound);
@@ -105,15 +88,6 @@ final class Transport implements ServerFactory {
                     ? reply.toBuilder().setNextIndex(skipTo).build()
                     : reply;
         });
-    }
-
-    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer server)
-            throws IOException {
-        InstallSnapshotReplyProto reply = checkpoint.install(request, server);
-        if (request.getSnapshotChunk().getDone()) {
-            snapshots.sync();
-        }
-        return reply;
     }
 
     private RequestVoteReplyProto askForVote(RequestVoteRequestProto request) throws IOException {
@@ -152,65 +126,19 @@ final class Transport implements ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        LogAppender appender = new Appender(server, leader, follower);
+        LogAppender appender = new Appender(server, leader, follower, impairment, onFault) {
+            /** Ratis casts the server's own, which is a proxy. It asks before any field of an appender is set. */
+            @Override
+            public GrpcServicesImpl getServerRpc() {
+                return services();
+            }
+        };
         appenders.put(follower.getId(), appender);
         return appender;
     }
 
     private GrpcServicesImpl services() {
         return Objects.requireNonNull(services);
-    }
-
-    private final class Appender extends GrpcLogAppender {
-        Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-            super(server, leader, follower);
-        }
-
-        @Override
-        public GrpcServicesImpl getServerRpc() {
-            return services();
-        }
-
-        /** Ratis never believes that a follower has less than it once acknowledged, and so would never refill it. */
-        @Override
-        protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
-            if (replyNextIndex <= getFollower().getMatchIndex()) {
-                getFollower().setSnapshotIndex(-1); // The only call that lowers the match index.
-            }
-            return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
-        }
-
-        @Override
-        public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
-                throws RaftLogIOException {
-            return reachesFollower() ? super.newAppendEntriesRequest(callId, heartbeat) : null;
-        }
-
-        /** A snapshot that has rotted since it was written must not spread. */
-        @Override
-        public @Nullable SnapshotInfo shouldInstallSnapshot() {
-            SnapshotInfo snapshot = super.shouldInstallSnapshot();
-            if (snapshot == null || !reachesFollower()) {
-                return null;
-            }
-            try {
-                Snapshots.read((SingleFileSnapshotInfo) snapshot);
-                return snapshot;
-            } catch (IOException e) {
-                onFault.accept(e);
-                return null;
-            }
-        }
-
-        private boolean reachesFollower() {
-            try {
-                impairment.beforeExchange(getFollowerId().toString());
-                return true;
-            } catch (IOException cut) {
-                LockSupport.parkNanos(CUT_LINK_PAUSE.toNanos());
-                return false;
-            }
-        }
     }
 
     private interface Handler {

@@ -50,21 +50,25 @@ final class Upkeep {
         } finally {
             publishAwaited(List.of());
         }
-        Thread succession = Thread.ofPlatform()
-                .daemon()
-                .name(setup.name() + "-log-succession")
-                .start(new Succession(setup, engine, engine.census));
+        Compaction compaction = new Compaction(setup, engine, replica);
+        Thread compacting = start("compaction", compaction);
+        Thread succession = start("succession", new Succession(setup, engine, engine.census));
         try {
             tend(wanted);
         } finally {
+            compaction.stop();
             succession.interrupt();
             succession.join();
+            compacting.join();
         }
+    }
+
+    private Thread start(String job, Runnable work) {
+        return Thread.ofPlatform().daemon().name(setup.name() + "-log-" + job).start(work);
     }
 
     private void tend(BooleanSupplier wanted) throws IOException, InterruptedException {
         while (wanted.getAsBoolean() && pause(TICK_MS)) {
-            compact();
             List<FollowerInfo> followers = engine.transport.followers();
             handOverIfSlow(followers);
             notePace(followers);
@@ -99,16 +103,6 @@ final class Upkeep {
             engine.gate.onSynced(engine.lastSynced());
         }
         directory.clearDamageMark();
-    }
-
-    private void compact() throws IOException, InterruptedException {
-        if (engine.applier.wantsCompaction()) {
-            try {
-                engine.applier.compact(replica.capture().get(TICK_MS * 4, TimeUnit.MILLISECONDS), engine.log());
-            } catch (TimeoutException | ExecutionException busy) {
-                setup.counters().get("log_snapshots_put_off_total").increment();
-            }
-        }
     }
 
     /**

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,43 @@ class FailingDiskTest {
             assertThat(group.write("meanwhile")).isNotSameAs(stuck);
             stuck.syncTime = Duration.ZERO;
             assertThat(group.settledLines()).contains("meanwhile");
+        }
+    }
+
+    @Test
+    void aLeaderWhoseDiskHangsInASnapshotHandsOver() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember stuck = group.leader();
+            stuck.onSnapshot = () -> stuck.syncTime = Duration.ofDays(1);
+            while (stuck.syncTime.isZero()) {
+                group.write("ballast " + "x".repeat(1000));
+            }
+
+            assertThat(group.write("meanwhile")).isNotSameAs(stuck);
+        }
+    }
+
+    @Test
+    void aFollowerThatCannotStoreASnapshotLeavesAndIsNotFloodedWithThem() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String name = group.othersThan(group.write("first").name).getFirst();
+            TestMember full = group.get(name);
+            group.isolate(name);
+            TestMember leader = group.leader();
+            TestGroup.await("compaction", () -> {
+                group.write("ballast " + "x".repeat(TestGroup.SEGMENT_BYTES / 2));
+                return leader.counter("log_snapshots_total") > 3;
+            });
+            List<Long> offeredNs = new CopyOnWriteArrayList<>();
+            full.onSnapshot = () -> offeredNs.add(System.nanoTime());
+            full.diskIsFull = true;
+            group.reconnect(name);
+
+            TestGroup.await("three snapshots", () -> offeredNs.size() >= 3);
+            assertThat(Duration.ofNanos(offeredNs.get(2) - offeredNs.get(0))).isGreaterThan(Duration.ofSeconds(3));
+            assertThat(full.counter("log_faults_total")).isPositive();
+            full.diskIsFull = false;
+            assertThat(group.settledLines()).contains("first");
         }
     }
 

@@ -37,6 +37,8 @@ final class TestMember implements Impairment, AutoCloseable {
     volatile Predicate<String> cutFrom;
     volatile Duration syncTime = Duration.ZERO;
     volatile boolean diskIsFull;
+    volatile Runnable onSync = () -> {};
+    volatile Runnable onSnapshot = () -> {};
 
     private final ThreadEnv env = new ThreadEnv();
     private final Ledger ledger = new Ledger();
@@ -84,6 +86,17 @@ final class TestMember implements Impairment, AutoCloseable {
 
     @Override
     public void beforeSync() throws IOException {
+        onSync.run();
+        useDisk();
+    }
+
+    @Override
+    public void beforeSnapshot() throws IOException {
+        onSnapshot.run();
+        useDisk();
+    }
+
+    private void useDisk() throws IOException {
         long startNs = System.nanoTime();
         while (System.nanoTime() - startNs < syncTime.toNanos()) {
             LockSupport.parkNanos(1_000_000);

@@ -1,0 +1,124 @@
+package com.stagecast.relay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.raft.gate.Standing;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AcknowledgementsTest {
+    private static final long TERM = 1000;
+
+    private final Semaphore syncs = new Semaphore(0);
+    private TestGroup group;
+
+    @BeforeEach
+    void start(@TempDir Path root) {
+        group = new TestGroup(root, 3).startAll();
+        group.settledLines();
+    }
+
+    @AfterEach
+    void stop() {
+        syncs.release(1000);
+        group.close();
+    }
+
+    @Test
+    void anEntryThatIsSentAgainIsAcknowledgedOnlyOnceItIsSynced() throws Exception {
+        TermIndex last = leaveOneFollower();
+        TermIndex next = TermIndex.valueOf(TERM, last.getIndex() + 1);
+        try (PlayedLeader first = leader(TERM);
+                PlayedLeader afterAReset = leader(TERM)) {
+            var _ = first.append(last, 1);
+            first.heartbeat(next);
+            CompletableFuture<AppendEntriesReplyProto> again = afterAReset.append(last, 1);
+
+            assertThat(afterAReset.heartbeat(next).getMatchIndex()).isLessThan(next.getIndex());
+            assertIsHeld(again);
+            syncs.release();
+            assertThat(again.join().getMatchIndex()).isEqualTo(next.getIndex());
+        }
+    }
+
+    @Test
+    void anEntryThatReplacesASyncedOneIsAcknowledgedOnlyOnceItIsSyncedToo() throws Exception {
+        TermIndex last = leaveOneFollower();
+        TermIndex replacement = TermIndex.valueOf(TERM + 1, last.getIndex() + 1);
+        try (PlayedLeader deposed = leader(TERM);
+                PlayedLeader successor = leader(TERM + 1)) {
+            syncs.release();
+            deposed.append(last, 1).join();
+            var _ = deposed.append(TermIndex.valueOf(TERM, last.getIndex() + 1), 1);
+            TestGroup.await("the disk to be busy", syncs::hasQueuedThreads);
+            CompletableFuture<AppendEntriesReplyProto> replacing = successor.append(last, 1);
+            var _ = successor.append(replacement, 1);
+
+            assertThat(successor.heartbeat(replacement).getMatchIndex()).isLessThan(replacement.getIndex());
+            syncs.release();
+            assertIsHeld(replacing);
+            syncs.release();
+            assertThat(replacing.join().getMatchIndex()).isEqualTo(replacement.getIndex());
+        }
+    }
+
+    @Test
+    void aNewLeaderTakesWritesThoughTheRepliesToItsFirstEntryWereLost() throws InterruptedException {
+        String old = group.leader().name;
+        List<String> others = group.othersThan(old);
+        others.forEach(name -> group.get(name).onSync = syncs::acquireUninterruptibly);
+        group.stop(old);
+        TestGroup.await("both to write the first entry", () -> syncs.getQueueLength() == 2);
+        List<String> leading = new ArrayList<>();
+        TestGroup.await(
+                "one to lead",
+                () -> leading.addAll(group.status().stream()
+                        .filter(Standing::leads)
+                        .map(Standing::name)
+                        .toList()));
+        CountDownLatch reset = new CountDownLatch(1);
+        TestMember follower = group.get(others.get(1 - others.indexOf(leading.getFirst())));
+        follower.cutFrom = _ -> {
+            follower.cutFrom = _ -> false;
+            reset.countDown();
+            return true;
+        };
+        reset.await();
+        Thread.sleep(50); // For the stream to break before the reply is due.
+        syncs.release(1000);
+
+        group.write("afterwards");
+        assertThat(group.settledLines()).contains("afterwards");
+    }
+
+    /** Stops all but the first member, whose syncs then wait for permits. Returns the end of its log. */
+    private TermIndex leaveOneFollower() {
+        group.othersThan("m0").forEach(group::stop);
+        TestGroup.await("it to lead no longer", () -> group.status().stream().noneMatch(Standing::leads));
+        group.get("m0").onSync = syncs::acquireUninterruptibly;
+        return group.status().getFirst().last();
+    }
+
+    private PlayedLeader leader(long term) throws Exception {
+        return new PlayedLeader("m1", group.seeds.getFirst(), term);
+    }
+
+    /** A slow machine can only make this pass wrongly. */
+    private static void assertIsHeld(CompletableFuture<?> reply) {
+        assertThat(reply).failsWithin(Duration.ofSeconds(1)).withThrowableThat().isInstanceOf(TimeoutException.class);
+    }
+}
