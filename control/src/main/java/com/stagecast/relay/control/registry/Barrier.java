@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.registry.Voters.Blocked;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.RegistryState;
@@ -11,37 +12,23 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. For each of its slots:
- *
- * <ol>
- *   <li>enough voters to block any majority reach the fence, so that every later lease carries it;
- *   <li>only then the broker confirms it, or the last lease without it is waited out;
- *   <li>the last frame that the broker admitted grows too old to be played.
- * </ol>
- *
- * <p>A fence that leaves its holder talking, under notice, is a {@link Changeover}'s.
- *
- * <p>A lone voter need not reach the fence if the broker confirms it, so a cluster of one cell can lose a bridge.
+ * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. A fence that cuts at once needs a
+ * {@link Confirmation}, and one that leaves its holder talking, under notice, a {@link Changeover}.
  *
  * <p>What it learns is true whoever leads, and none of it is stored: a new leader starts each barrier over.
  */
 final class Barrier {
-    private static final long LEASE_WAIT_NS =
-            Timing.BROKER_LEASE_NS + Timing.BROKER_LEASE_NS / Timing.DRIFT_DIVISOR + Timing.CLOCK_MARGIN_NS;
-    private static final long QUIET_NS = Timing.MAX_AGE_NS + Timing.CLOCK_MARGIN_NS;
-    private static final long FIRST_RETRY_NS = 25 * Timing.MS;
-    private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
     private static final long PROPOSE_AGAIN_NS = 200 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -56,37 +43,24 @@ final class Barrier {
     private final BrokerWatch brokers;
     private final Proposer proposer;
     private final Map<Long, Run> runs = new HashMap<>();
-    private final Writer out = new Writer();
+    private final Map<Long, List<Errand>> errands = new HashMap<>();
     private long checkAtNs;
     private long restUntilNs;
 
     private static final class Run {
-        final List<Watch> watches;
+        final Confirmation confirmation;
         long proposeAtNs;
 
         @Nullable
         Changeover changeover;
 
-        Run(Fence fence) {
-            watches = fence.slots().stream().map(Watch::new).toList();
+        Run(Confirmation confirmation) {
+            this.confirmation = confirmation;
         }
     }
 
-    /** What {@link Voters} says of a lane, worked out once for all fences. */
-    private record Blocked(long below, long afterRestartBelow) {}
-
-    /** What is known of one slot. */
-    private static final class Watch {
-        final int slot;
-        long silentAtNs = NEVER;
-        long queryAtNs = NEVER;
-        long retryNs = FIRST_RETRY_NS;
-        String asked = "";
-
-        Watch(int slot) {
-            this.slot = slot;
-        }
-    }
+    /** A barrier that only a caller waits for, and that any member runs. */
+    private record Errand(Confirmation confirmation, long giveUpAtNs, Runnable passed) {}
 
     Barrier(Env env, Mesh mesh, RegistryState state, Voters voters, BrokerWatch brokers, Proposer proposer) {
         this.env = env;
@@ -109,22 +83,24 @@ final class Barrier {
         wake();
     }
 
+    /** Calls back once the room's brokers carry nothing without having this member's present catalog. */
+    void awaitBrokers(Room room, long giveUpAtNs, Runnable passed) {
+        Fence fence = new Fence(catalog.version(), room.id(), room.name(), List.of(room.slotA(), room.slotB()), true);
+        errands.computeIfAbsent(fence.version(), _ -> new ArrayList<>(1))
+                .add(new Errand(new Confirmation(mesh, fence), giveUpAtNs, passed));
+        wake();
+    }
+
     void onAck(Link broker, FenceMessage.Ack ack) {
-        if (!runs.isEmpty()) {
+        if (!runs.isEmpty() || !errands.isEmpty()) {
             wake(); // a changeover may be waiting for any sign of life
         }
         Run run = runs.get(ack.version());
-        Fence fence = state.fences().at(ack.version());
-        if (run == null || fence == null) {
-            return;
+        if (run != null) {
+            run.confirmation.onAck(broker, ack, env.nowNs());
         }
-        for (Watch watch : run.watches) {
-            if (watch.asked.equals(broker.node())) {
-                watch.silentAtNs =
-                        Math.min(watch.silentAtNs, env.nowNs() + Math.max(0, quietWaitNs(fence) - ack.quietNs()));
-                watch.queryAtNs = NEVER;
-            }
-        }
+        errands.getOrDefault(ack.version(), List.of())
+                .forEach(errand -> errand.confirmation().onAck(broker, ack, env.nowNs()));
     }
 
     void onPromise(Link broker, FenceMessage.Promise promise) {
@@ -135,24 +111,41 @@ final class Barrier {
         }
     }
 
-    long onTick(long now) {
+    /** @param afterErrands runs once after any number of {@link #awaitBrokers}' callbacks */
+    long onTick(long now, boolean leading, Runnable afterErrands) {
         if (now >= checkAtNs) {
             checkAtNs = NEVER;
-            restUntilNs =
-                    now + REST_NS_PER_FENCE * Math.max(0, state.fences().all().size() - 1);
+            Collection<Fence> fences = leading ? state.fences().all() : List.of();
+            int open = fences.size() + errands.size();
+            restUntilNs = now + REST_NS_PER_FENCE * Math.max(0, open - 1);
             runs.keySet().removeIf(version -> state.fences().at(version) == null);
-            if (!state.fences().all().isEmpty()) {
-                List<Blocked> byLane = Stream.of(Lane.values())
-                        .map(lane -> new Blocked(voters.blockedBelow(lane), voters.blockedAfterRestartBelow(lane)))
-                        .toList();
-                state.fences().all().forEach(fence -> advance(fence, byLane, now));
+            if (open > 0) {
+                Map<Lane, Blocked> byLane = voters.blocked();
+                fences.forEach(fence -> advance(fence, byLane, now));
+                if (!errands.isEmpty()) {
+                    errands.values().forEach(each -> each.removeIf(errand -> ends(errand, byLane, now)));
+                    errands.values().removeIf(List::isEmpty);
+                    afterErrands.run();
+                }
             }
         }
         return checkAtNs;
     }
 
-    private void advance(Fence fence, List<Blocked> byLane, long now) {
-        Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(fence));
+    private boolean ends(Errand errand, Map<Lane, Blocked> byLane, long now) {
+        long againNs = errand.confirmation().advance(byLane, now);
+        long passAtNs = errand.confirmation().silentAtNs();
+        if (now >= passAtNs) {
+            errand.passed().run();
+        } else if (now < errand.giveUpAtNs()) {
+            checkAtNs = Math.min(Math.min(checkAtNs, againNs), Math.min(passAtNs, errand.giveUpAtNs()));
+            return false;
+        }
+        return true;
+    }
+
+    private void advance(Fence fence, Map<Lane, Blocked> byLane, long now) {
+        Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(new Confirmation(mesh, fence)));
         long passAtNs = Math.max(run.proposeAtNs, silentAtNs(fence, run, byLane, now));
         if (state.fences().followsNamesake(fence)) {
             return;
@@ -165,71 +158,25 @@ final class Barrier {
         checkAtNs = Math.min(checkAtNs, passAtNs);
     }
 
-    private long silentAtNs(Fence fence, Run run, List<Blocked> byLane, long now) {
+    private long silentAtNs(Fence fence, Run run, Map<Lane, Blocked> byLane, long now) {
         if (state.fences().isOvertaken(fence)) {
             return run.changeover == null ? NEVER : run.changeover.silentAtNs();
         }
         Room room = catalog.room(fence.roomId());
         if (room == null || !room.notice().isGiven()) {
-            return watch(fence, run, byLane, now);
+            checkAtNs = Math.min(checkAtNs, run.confirmation.advance(byLane, now));
+            return run.confirmation.silentAtNs();
         }
         if (run.changeover == null) {
             run.changeover = new Changeover(env, mesh, brokers, proposer, fence);
         }
+        Function<Slot, Blocked> blocked = slot -> Objects.requireNonNull(byLane.get(slot.lane()));
         long againNs = run.changeover.advance(
                 room.notice(),
-                slot -> mayTakeWord(fence, slot, byLane.get(slot.lane().ordinal())),
-                slot -> byLane.get(slot.lane().ordinal()).below() >= fence.version() && voters.areInTouch(slot.lane()),
+                slot -> blocked.apply(slot).bindsWordOn(fence),
+                slot -> blocked.apply(slot).below() >= fence.version() && voters.areInTouch(slot.lane()),
                 now);
         checkAtNs = Math.min(checkAtNs, againNs);
         return run.changeover.silentAtNs();
-    }
-
-    private long watch(Fence fence, Run run, List<Blocked> byLane, long now) {
-        long silentAtNs = 0;
-        for (Watch watch : run.watches) {
-            Slot slot = Objects.requireNonNull(catalog.slot(watch.slot));
-            if (!fence.isPast(slot)) {
-                if (watch.silentAtNs == NEVER) {
-                    begin(fence, slot, watch, byLane.get(slot.lane().ordinal()), now);
-                }
-                if (now >= watch.queryAtNs) {
-                    query(fence, slot, watch, now);
-                }
-                checkAtNs = Math.min(checkAtNs, watch.queryAtNs);
-                silentAtNs = Math.max(silentAtNs, watch.silentAtNs);
-            }
-        }
-        return silentAtNs;
-    }
-
-    private void begin(Fence fence, Slot slot, Watch watch, Blocked blocked, long now) {
-        if (blocked.below() >= fence.version()) {
-            watch.silentAtNs = now + LEASE_WAIT_NS + quietWaitNs(fence);
-            watch.queryAtNs = now;
-            watch.retryNs = FIRST_RETRY_NS;
-        } else if (watch.asked.isEmpty() && mayTakeWord(fence, slot, blocked)) {
-            watch.queryAtNs = now;
-        }
-    }
-
-    /** Whether the slot's broker, should it restart and forget what it said, can get no lease without the fence. */
-    private boolean mayTakeWord(Fence fence, Slot slot, Blocked blocked) {
-        return blocked.below() >= fence.version()
-                || (blocked.afterRestartBelow() >= fence.version() && brokers.wordOutlivesRestart(slot.lastHolder()));
-    }
-
-    private void query(Fence fence, Slot slot, Watch watch, long now) {
-        watch.asked = slot.lastHolder();
-        watch.queryAtNs = now + watch.retryNs < watch.silentAtNs ? now + watch.retryNs : NEVER;
-        watch.retryNs = Math.min(watch.retryNs * 3 / 2, LONGEST_RETRY_NS);
-        Link broker = mesh.link(watch.asked, Role.BROKER);
-        if (broker != null) {
-            broker.send(new FenceMessage.Query(fence.roomId(), fence.version()).write(out));
-        }
-    }
-
-    private static long quietWaitNs(Fence fence) {
-        return fence.fast() ? 0 : QUIET_NS;
     }
 }

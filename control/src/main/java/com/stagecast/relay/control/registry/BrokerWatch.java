@@ -33,7 +33,7 @@ final class BrokerWatch {
     private long probedNs;
 
     /** An unbroken run of answers. */
-    private record Answers(long sinceNs, long lastNs, boolean outliveRestart) {}
+    private record Answers(long sinceNs, long lastNs) {}
 
     BrokerWatch(Env env, Mesh mesh) {
         this.env = env;
@@ -41,17 +41,11 @@ final class BrokerWatch {
         this.awakeSinceNs = env.nowNs();
     }
 
-    void onAnswer(Link broker, FenceMessage.Ack ack) {
+    void onAnswer(Link broker) {
         long now = env.nowNs();
         Answers old = answers.get(broker.node());
         long sinceNs = old != null && now - old.lastNs() < SILENT_AFTER_NS ? old.sinceNs() : now;
-        answers.put(broker.node(), new Answers(sinceNs, now, ack.outlivesRestart()));
-    }
-
-    /** See {@link FenceMessage.Ack#outlivesRestart}. */
-    boolean wordOutlivesRestart(String broker) {
-        Answers run = answers.get(broker);
-        return run != null && run.outliveRestart();
+        answers.put(broker.node(), new Answers(sinceNs, now));
     }
 
     void probe(String broker) {

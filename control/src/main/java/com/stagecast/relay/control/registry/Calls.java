@@ -39,6 +39,7 @@ final class Calls {
     private final Env env;
     private final RegistryState state;
     private final Voters voters;
+    private final Barrier barrier;
     private final CellSurvey survey;
     private final Leader leader;
     private final Map<Long, Open> unapplied = new LinkedHashMap<>();
@@ -73,20 +74,27 @@ final class Calls {
         final Open call;
         final Room room;
 
+        /** The version of the last fence that it waits for. */
+        final long upTo;
+
+        boolean awaitsBrokers;
+
         /** A catalog version in which the barrier has passed, or 0 while it has not. */
         long passedBy;
 
-        AtBarrier(Open call, Room room) {
+        AtBarrier(Open call, Room room, long upTo) {
             this.call = call;
             this.room = room;
+            this.upTo = upTo;
         }
     }
 
-    Calls(Env env, RegistryState state, Voters voters, CellSurvey survey, Leader leader) {
+    Calls(Env env, RegistryState state, Voters voters, Barrier barrier, CellSurvey survey, Leader leader) {
         this.survey = survey;
         this.env = env;
         this.state = state;
         this.voters = voters;
+        this.barrier = barrier;
         this.leader = leader;
     }
 
@@ -190,10 +198,30 @@ final class Calls {
         switch (result) {
             case Result.Refused(Problem problem, String message) -> finish(call, new Answer.Failed<>(problem, message));
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
-            case Result.RoomIs(Room room)
-            when room.floor().pending() && changesFloor(call.command) -> atBarrier.add(new AtBarrier(call, room));
-            case Result.RoomIs(Room room) -> finish(call, new Answer.Ok<>(RoomInfo.of(room)));
+            case Result.RoomIs(Room room) -> answerOnceItHolds(call, room);
         }
+    }
+
+    private void answerOnceItHolds(Open call, Room room) {
+        Floor floor = room.floor();
+        switch (((Command.Call) call.command).write()) {
+            case Write.EndRoom _ -> awaitBrokers(new AtBarrier(call, room, Long.MAX_VALUE));
+            case Write.RemoveParticipant _ -> awaitBrokers(new AtBarrier(call, room, floor.grant()));
+            case Write.CreateRoom _
+            when state.fences().holdUp(room, room.id()) -> atBarrier.add(new AtBarrier(call, room, room.id()));
+            case Write.GrantFloor _, Write.RevokeFloor _
+            when floor.pending() -> atBarrier.add(new AtBarrier(call, room, floor.grant()));
+            default -> finish(call, new Answer.Ok<>(RoomInfo.of(room)));
+        }
+    }
+
+    /** Listeners are shut out by no fence. But the catalog goes wherever a broker's audio does. */
+    private void awaitBrokers(AtBarrier waiting) {
+        waiting.awaitsBrokers = true;
+        atBarrier.add(waiting);
+        barrier.awaitBrokers(waiting.room, waiting.call.deadlineNs, () -> {
+            waiting.awaitsBrokers = false;
+        });
     }
 
     /**
@@ -207,10 +235,10 @@ final class Calls {
         long knownToCells = Math.max(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B));
         atBarrier.removeIf(waiting -> {
             Floor floor = waiting.room.floor();
-            if (waiting.passedBy == 0 && state.fences().oldestOf(waiting.room.name()) > floor.grant()) {
+            if (waiting.passedBy == 0 && !state.fences().holdUp(waiting.room, waiting.upTo)) {
                 waiting.passedBy = state.catalog().version();
             }
-            if (waiting.passedBy == 0 || knownToCells < waiting.passedBy) {
+            if (waiting.passedBy == 0 || waiting.awaitsBrokers || knownToCells < waiting.passedBy) {
                 return false;
             }
             Room passed = waiting.room.with(new Floor(floor.grant(), floor.speaker(), false));
@@ -243,14 +271,10 @@ final class Calls {
                     waiting.call,
                     now,
                     Problem.BARRIER_PENDING,
-                    "the floor has changed, but too few cells or brokers have confirmed the hand-off"));
+                    "the change is committed, but too few cells or brokers have confirmed it"));
             unapplied.values().stream().filter(call -> now >= call.offerAtNs).forEach(this::offer);
         }
         return checkAtNs;
-    }
-
-    private static boolean changesFloor(Command command) {
-        return command instanceof Command.Call call && !(call.write() instanceof Write.AssignCells);
     }
 
     private void open(Open call) {

@@ -73,7 +73,7 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, mesh.catalog(), proposer);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
-        calls = new Calls(env, state, voters, survey, this::offer);
+        calls = new Calls(env, state, voters, barrier, survey, this::offer);
         enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh, survey);
         rolls = new Rolls(env, mesh.catalog(), state.speakers());
@@ -140,9 +140,9 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
-            next = Math.min(next, leases.onTick(now));
-            next = Math.min(next, Math.min(barrier.onTick(now), tend(now)));
+            next = Math.min(next, Math.min(leases.onTick(now), tend(now)));
         }
+        next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
         return Math.min(next, proposer.onTick(now));
     }
 
@@ -224,7 +224,7 @@ public final class Registry implements Machine, Operations {
             }
             case FenceMessage.Ack ack
             when from.role() == Role.BROKER -> {
-                brokers.onAnswer(from, ack);
+                brokers.onAnswer(from);
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);
             }

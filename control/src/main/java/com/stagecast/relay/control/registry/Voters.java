@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.FormerVoters;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -16,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How far the bridges have got, and from that, which catalog version every lease from the cells must carry. A bridge's
@@ -34,6 +37,18 @@ final class Voters {
     private final Map<String, Report> reports = new HashMap<>();
 
     private record Report(long version, long atNs) {}
+
+    /**
+     * The catalog versions below which the cells can grant a lane's brokers no lease from now on.
+     *
+     * @param afterRestartBelow for one that has restarted, and takes no lease from a lone voter before one from the registry
+     */
+    record Blocked(long below, long afterRestartBelow) {
+        /** Whether a broker, should it restart and forget what it said, can get no lease without the fence. */
+        boolean bindsWordOn(Fence fence) {
+            return afterRestartBelow >= fence.version();
+        }
+    }
 
     Voters(Env env, RegistryState state) {
         this.env = env;
@@ -59,9 +74,15 @@ final class Voters {
         return blockedBelow(lane, this::reachedByBlockingSet);
     }
 
-    /** The same for a broker that has restarted, and takes no lease from a lone voter before one from the registry. */
-    long blockedAfterRestartBelow(Lane lane) {
-        return blockedBelow(lane, voters -> voters.size() == 1 ? Long.MAX_VALUE : reachedByBlockingSet(voters));
+    Map<Lane, Blocked> blocked() {
+        return Stream.of(Lane.values())
+                .collect(Collectors.toMap(
+                        lane -> lane,
+                        lane -> new Blocked(blockedBelow(lane), blockedBelow(lane, this::reachedAfterRestart))));
+    }
+
+    private long reachedAfterRestart(List<String> voters) {
+        return voters.size() == 1 ? Long.MAX_VALUE : reachedByBlockingSet(voters);
     }
 
     private long blockedBelow(Lane lane, ToLongFunction<List<String>> reached) {

@@ -130,7 +130,7 @@ class CellSurveyTest {
     @Test
     void tellsAReaderOfPresenceOnceThatTheRoomIsANewOne() {
         String cursor = presence("").cursor();
-        ok(new Write.EndRoom("final"));
+        commit(new Write.EndRoom("final"));
         ok(new Write.CreateRoom("final"));
         Read.PresencePage page = presence(cursor);
 
@@ -152,7 +152,7 @@ class CellSurveyTest {
     @Test
     void blamesNoRemovalForTheAbsenceOfSomebodyWhoJoinedAfterIt() {
         east.seat("ann", (member.env().wallMs() - 1000) * 1000, "");
-        ok(new Write.RemoveParticipant("final", "ann"));
+        commit(new Write.RemoveParticipant("final", "ann"));
         assertThat(whyUnseated("ann")).startsWith("Removed at");
 
         east.seat("ann", (member.env().wallMs() + 1000) * 1000, "");
@@ -220,6 +220,13 @@ class CellSurveyTest {
             List.of(eastBridges).forEach(east::report);
             world.runFor(SECOND / 5);
         }
+    }
+
+    /** For a write that is never answered with success here, since no broker runs. */
+    private void commit(Write<?> write) {
+        long version = registry.catalog().version();
+        member.env().post(() -> registry.call("", write, _ -> {}));
+        world.runUntil(() -> registry.catalog().version() > version, SECOND);
     }
 
     private <A> A ok(Request<A> request) {

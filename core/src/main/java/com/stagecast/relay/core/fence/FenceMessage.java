@@ -25,13 +25,8 @@ public sealed interface FenceMessage {
     /** The registry asks a broker to confirm a fence. The room is 0 for a fence that is not about one room. */
     record Query(long room, long version) implements FenceMessage {}
 
-    /**
-     * The broker has reached the version, and captured nothing it admitted for the room in the last {@code quietNs}.
-     *
-     * @param outlivesRestart after a restart it takes no lease from a lone voter until it has had one from the registry.
-     *     The first release's brokers do, and leave this field out
-     */
-    record Ack(long room, long version, long quietNs, boolean outlivesRestart) implements FenceMessage {}
+    /** The broker has reached the version, and captured nothing it admitted for the room in the last {@code quietNs}. */
+    record Ack(long room, long version, long quietNs) implements FenceMessage {}
 
     /**
      * The registry asks a broker for a deadline on the voices that a notice ends. The first that it gets fixes one.
@@ -57,8 +52,8 @@ public sealed interface FenceMessage {
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
             case Progress(String bridge, long version) -> out.u8(3).text(bridge).varint(version);
             case Query(long room, long version) -> out.u8(4).varint(room).varint(version);
-            case Ack(long room, long version, long quietNs, boolean outlivesRestart) ->
-                out.u8(5).varint(room).varint(version).varint(quietNs).bool(outlivesRestart);
+            case Ack(long room, long version, long quietNs) ->
+                out.u8(5).varint(room).varint(version).varint(quietNs);
             case Close(long room, long version, long asker, long untilNs) ->
                 out.u8(6).varint(room).varint(version).u64(asker).u64(untilNs);
             case Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn) ->
@@ -72,7 +67,7 @@ public sealed interface FenceMessage {
             case 2 -> new LeaseGrant(in.u64(), in.varint());
             case 3 -> new Progress(in.text(), in.varint());
             case 4 -> new Query(in.varint(), in.varint());
-            case 5 -> new Ack(in.varint(), in.varint(), in.varint(), in.remaining() > 0 && in.bool());
+            case 5 -> new Ack(in.varint(), in.varint(), in.varint());
             case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
             case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool());
             default -> throw new MalformedException("unknown fence message");

@@ -142,8 +142,10 @@ class HandoffTest {
         Stage stage = new Stage(3, 10);
         stage.isolate("cell-1", "broker-a1", "ann");
 
-        stage.cluster.ok(new Write.EndRoom(ROOM));
-        stage.cluster.ok(new Write.CreateRoom(ROOM));
+        stage.begin(new Write.EndRoom(ROOM)); // neither is answered before the barrier
+        stage.world.runFor(20 * MS);
+        stage.begin(new Write.CreateRoom(ROOM));
+        stage.world.runFor(20 * MS);
         stage.speak("dan");
         stage.listen("newcomer", "cell-2");
         stage.grant("dan");

@@ -63,6 +63,12 @@ public final class Fences {
         remove(fence);
     }
 
+    /** Whether the room, or an earlier one of its name, has a fence up to this version. */
+    public boolean holdUp(Room room, long version) {
+        return byRoom.getOrDefault(room.name(), List.of()).stream()
+                .anyMatch(fence -> fence.roomId() <= room.id() && fence.version() <= version);
+    }
+
     private Stream<Fence> namesakesOf(Fence fence) {
         return byRoom.getOrDefault(fence.room(), List.of()).stream();
     }

@@ -1,0 +1,91 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.fencing.Stage.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.system.fencing.Stage.Harm;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The end of a room, or a removal from it, succeeds only once it holds. */
+class EndingTest {
+    private static final Harm REGISTRY_ALONE =
+            (from, to, _) -> from.startsWith("registry") == to.startsWith("registry") ? 0 : Harm.LOST;
+
+    private final Stage stage = new Stage(3, 1);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"end", "end with a free floor", "removal of a listener"})
+    void staysPendingWhileOnlyTheRegistryKnows(String what) {
+        if (what.endsWith("floor")) {
+            stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        }
+        Write<RoomInfo> write =
+                what.startsWith("end") ? new Write.EndRoom(ROOM) : new Write.RemoveParticipant(ROOM, "cell-1");
+        stage.harm(REGISTRY_ALONE);
+
+        assertPending(call("key", write));
+        assertPending(call("key", write));
+
+        stage.harm(Harm.NONE);
+        assertThat(call("key", write)).isInstanceOf(Answer.Ok.class);
+        int heard = stage.heardBy("cell-1").size();
+        stage.world.runFor(SECOND);
+        assertThat(stage.heardBy("cell-1")).hasSize(heard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsOutABrokerThatCarriesOnBeyondACut(boolean ends) {
+        stage.isolate("cell-1", "broker-a1", "ann");
+
+        stage.cluster.ok(ends ? new Write.EndRoom(ROOM) : new Write.RemoveParticipant(ROOM, "cell-1"));
+        int heard = stage.heardBy("cell-1").size();
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.heardBy("cell-1")).hasSize(heard);
+    }
+
+    @Test
+    void doesNotSayThatARoomIsOpenWhileItsEndedNamesakeIsHeard() {
+        stage.harm(REGISTRY_ALONE);
+        call("end", new Write.EndRoom(ROOM));
+
+        assertPending(call("create", new Write.CreateRoom(ROOM)));
+
+        stage.harm(Harm.NONE);
+        assertThat(call("create", new Write.CreateRoom(ROOM))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void takesOnlyRoundTripsToRemoveAListener() {
+        long askedNs = stage.world.nowNs();
+
+        stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cell-1"));
+
+        assertThat(stage.world.nowNs() - askedNs).isLessThan(50 * MS);
+    }
+
+    private Answer<RoomInfo> call(String key, Write<RoomInfo> write) {
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+        stage.cluster.call(key, write, answers::add);
+        stage.world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+        return answers.getFirst();
+    }
+
+    private static void assertPending(Answer<RoomInfo> answer) {
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Answer.Failed.class,
+                        failed -> assertThat(failed.problem()).isEqualTo(Problem.BARRIER_PENDING));
+    }
+}
