@@ -107,6 +107,7 @@ final class ApiRoutes {
         return switch (status) {
             case 404 -> Problem.NOT_FOUND;
             case 500 -> Problem.UNAVAILABLE;
+            case 503 -> Problem.OVERLOADED;
             default -> Problem.INVALID;
         };
     }

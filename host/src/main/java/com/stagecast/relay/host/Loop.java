@@ -12,6 +12,8 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ public abstract class Loop implements AutoCloseable {
     private static final int MAX_POSTED = 65_536;
     private static final int MAX_POSTED_PER_TURN = 256;
     private static final long RETRY_TICK_NS = 10 * Timing.MS;
+    private static final long BROKEN_NS = 2 * Timing.SECOND;
     private static final long STALL_WINDOW_NS = 60 * Timing.SECOND;
     private static final long HUNG_NS = 10 * Timing.SECOND;
 
@@ -37,9 +40,11 @@ public abstract class Loop implements AutoCloseable {
     private final Counter errors = counters.get("loop_errors_total");
     private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>(MAX_POSTED);
     private final Queue<Runnable> postedByItself = new ArrayDeque<>();
+    private final Map<Machine, Long> failingSinceNs = new HashMap<>();
     private final AtomicBoolean sleeping = new AtomicBoolean();
     private final LoadMeter meter = new LoadMeter();
     private final Precedence precedence = new Precedence(meter::load);
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final Waiter waiter;
     private final Thread thread;
     private volatile boolean closed;
@@ -110,6 +115,11 @@ public abstract class Loop implements AutoCloseable {
         return thread.isAlive() && nowNs() - lastTurnNs < HUNG_NS;
     }
 
+    /** Completes if the thread ends although nobody closed the loop. */
+    public final CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
     /** Stops after the current turn, and waits for that unless it is called from the loop itself. */
     @Override
     public final void close() {
@@ -173,7 +183,7 @@ public abstract class Loop implements AutoCloseable {
             machine.onDatagram(from, datagram);
         } catch (MalformedException e) {
             counters.dropped("malformed").increment();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             survive(e);
         }
     }
@@ -181,24 +191,36 @@ public abstract class Loop implements AutoCloseable {
     protected final long tick(Machine machine) {
         advance();
         try {
-            return machine.onTick();
-        } catch (RuntimeException e) {
+            long dueNs = machine.onTick();
+            if (!failingSinceNs.isEmpty()) {
+                failingSinceNs.remove(machine);
+            }
+            return dueNs;
+        } catch (RuntimeException | StackOverflowError e) {
             survive(e);
+            if (isVital(machine) && nowNs() - failingSinceNs.computeIfAbsent(machine, _ -> nowNs()) > BROKEN_NS) {
+                throw new IllegalStateException("every tick fails", e);
+            }
             return nowNs() + RETRY_TICK_NS;
         }
+    }
+
+    /** Whether the loop is of no use without this machine, and so ends if the machine can no longer finish a tick. */
+    protected boolean isVital(Machine machine) {
+        return false;
     }
 
     protected final void runSafely(Runnable task) {
         advance();
         try {
             task.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             survive(e);
         }
     }
 
     /** A bug that one datagram can reach must not become a way to stop every node that the datagram is sent to. */
-    private void survive(RuntimeException bug) {
+    private void survive(Throwable bug) {
         errors.increment();
         if (nowNs() >= nextLogNs) {
             nextLogNs = nowNs() + Timing.SECOND;
@@ -219,6 +241,9 @@ public abstract class Loop implements AutoCloseable {
                 }
                 sleepUntil(endNs, Math.min(dueNs, endNs + LoadMeter.WINDOW_NS));
             }
+        } catch (RuntimeException | Error e) {
+            failure.complete(e);
+            LOG.error("{} cannot go on", thread.getName(), e);
         } finally {
             closed = true;
             release();

@@ -4,6 +4,7 @@ import com.stagecast.relay.host.linux.Background;
 import com.stagecast.relay.host.linux.Epoll;
 import com.stagecast.relay.host.linux.Messages;
 import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.host.send.Outlet;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -49,6 +50,9 @@ public final class MachineLoop extends Loop implements Env {
     /** Kept apart from the sockets that fan out, since being in an epoll set makes each send dearer. */
     private final Epoll extraSockets;
 
+    /** One for all the ports that come and go, since its buffers would outlive each until a collection. */
+    private final Outlet extrasOutlet;
+
     private final Port main;
     private final @Nullable Address defaultSource;
     private Port[] extras = {};
@@ -61,6 +65,7 @@ public final class MachineLoop extends Loop implements Env {
         this.extraSockets = extraSockets;
         defaultSource = socket.localAddress().isWildcard() ? DefaultSource.find() : null;
         main = new Port(this, socket, sending.open(socket, counters()), true);
+        extrasOutlet = Sending.UDP.open(socket, counters());
         socket.requestBuffers(bufferBytes);
         int granted = socket.receiveBufferBytes();
         counters().get("udp_receive_buffer_bytes").set(granted);
@@ -125,7 +130,7 @@ public final class MachineLoop extends Loop implements Env {
     /** Opens another socket, for another machine that shares this thread. Call it on the loop's thread. */
     public Port open(Address local) throws IOException {
         Socket socket = Socket.udp(local);
-        Port port = add(new Port(this, socket, Sending.UDP.open(socket, counters()), true));
+        Port port = add(new Port(this, socket, extrasOutlet, false));
         extraSockets.add(socket);
         return port;
     }
@@ -150,6 +155,7 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     void forget(Port port) {
+        extrasOutlet.flush();
         extrasByFd.remove(port.socket().fd());
         extras = extrasByFd.values().toArray(Port[]::new);
     }
@@ -177,8 +183,14 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         Workers.POOL.execute(() -> {
-            T result = work.get();
-            post(() -> done.accept(result));
+            try {
+                T result = work.get();
+                post(() -> done.accept(result));
+            } catch (RuntimeException | Error e) {
+                post(() -> {
+                    throw e; // as if the loop had done the work itself
+                });
+            }
         });
     }
 
@@ -228,6 +240,12 @@ public final class MachineLoop extends Loop implements Env {
             port.outlet().flush();
         }
         return dueNs;
+    }
+
+    /** The others serve one client each, who must not be able to end the rest. */
+    @Override
+    protected boolean isVital(Machine machine) {
+        return Stream.concat(Stream.of(main), Stream.of(fanningOut)).anyMatch(port -> machine.equals(port.machine()));
     }
 
     private long tick(Port port) {

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,51 @@ class MachineLoopTest {
             assertThat(main.waiting()).isZero();
             CompletableFuture.runAsync(extra::close, loop::post).get();
             MachineLoop.bind("successor", extra.address()).close();
+        }
+    }
+
+    @Test
+    void saysSoWhenAnErrorEndsItsThread() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("doomed", LOOPBACK)) {
+            loop.start(_ -> Probe.silent());
+            Error shortage = new OutOfMemoryError("no direct memory");
+            loop.post(() -> loop.offload(
+                    () -> {
+                        throw shortage;
+                    },
+                    0,
+                    _ -> {}));
+
+            assertThat(loop.failure().get(20, TimeUnit.SECONDS)).isSameAs(shortage);
+        }
+    }
+
+    @Test
+    void endsWhenEveryTickOfItsRoleFails() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("broken", LOOPBACK)) {
+            loop.start(_ -> new Machine() {
+                @Override
+                public void onDatagram(Address from, Reader datagram) {}
+
+                @Override
+                public long onTick() {
+                    throw new IllegalStateException("half updated");
+                }
+            });
+
+            assertThat(loop.failure().get(20, TimeUnit.SECONDS)).hasRootCauseMessage("half updated");
+        }
+    }
+
+    @Test
+    void anOverflowOfTheStackCostsOnlyItsTask() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("deep", LOOPBACK)) {
+            loop.start(_ -> Probe.silent());
+            loop.post(() -> {
+                throw new StackOverflowError();
+            });
+
+            assertThat(loop.ask(() -> "alive").get(20, TimeUnit.SECONDS)).isEqualTo("alive");
         }
     }
 

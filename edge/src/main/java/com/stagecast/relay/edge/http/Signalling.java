@@ -121,7 +121,11 @@ public final class Signalling {
             return Refusals.of(Reason.BAD_TOKEN, 0).now();
         }
         Call call = new Call(token, redirects && request.query("moved") == null, iceFragment, sessionsFrom(request));
-        loop.execute(() -> opener.accept(token, call));
+        var _ = CompletableFuture.runAsync(() -> opener.accept(token, call), loop)
+                .exceptionally(bug -> {
+                    call.response.completeExceptionally(bug);
+                    return null;
+                });
         return call.response;
     }
 

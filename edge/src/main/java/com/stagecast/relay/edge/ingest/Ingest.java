@@ -80,14 +80,24 @@ public final class Ingest {
     }
 
     private void connect(Credential credential, SpeakerOptions options, Source.Owner owner, Consumer<Source> ready) {
+        Ports.Opened port;
         try {
-            Source source = new Source(ports.open(0), relay, credential, options, owner, ready);
-            track(source);
-            timers.after(CONNECT_NS, () -> source.endIfUnconnected(RETRY_MS));
+            port = ports.open(0);
         } catch (IOException outOfSockets) {
             env.counters().dropped("ingest_no_socket").increment();
             owner.client().onEnded(Reason.OVERLOADED, RETRY_MS);
+            return;
         }
+        Source source;
+        try {
+            source = new Source(port, relay, credential, options, owner, ready);
+        } catch (IllegalArgumentException unfitForASpeaker) {
+            port.close().run();
+            owner.client().onEnded(Reason.BAD_TOKEN, 0);
+            return;
+        }
+        track(source);
+        timers.after(CONNECT_NS, () -> source.endIfUnconnected(RETRY_MS));
     }
 
     private void track(Source source) {

@@ -29,9 +29,7 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
             Section section = offer.sections().get(i);
             boolean isAudio = i == offer.audioIndex();
             boolean taken = isAudio || (section.kind().equals("video") && !section.disabled());
-            String format = isAudio
-                    ? Integer.toString(offer.payloadType())
-                    : section.formats().getFirst();
+            String format = isAudio ? Integer.toString(offer.payloadType()) : section.firstFormat();
             OptionalInt red = isAudio && ssrc.isPresent() ? offer.redType() : OptionalInt.empty();
             String formats = red.isEmpty() ? format : format + " " + red.getAsInt();
             media.add("m=%s %d %s %s".formatted(section.kind(), taken ? 9 : 0, section.protocol(), formats));

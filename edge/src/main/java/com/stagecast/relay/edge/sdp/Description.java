@@ -147,22 +147,25 @@ public final class Description {
         if (parts.length > 1 + MAX_SECTIONS) {
             throw new SdpException("the description has more than " + MAX_SECTIONS + " media sections");
         }
+        List<String> ofSession = attributesOf(parts[0]).toList();
         List<Section> sections = new ArrayList<>();
         for (int i = 1; i < parts.length; i++) {
             List<String> fields =
-                    List.of(parts[i].lines().findFirst().orElse("").strip().split(" +", -1));
+                    List.of(parts[i].lines().findFirst().orElse("").strip().split(" +", 5));
             if (fields.size() < 4) {
                 throw new SdpException("an m= line needs a kind, a port, a protocol and a format");
             }
-            List<String> attributes = (parts[i] + "\n" + parts[0])
-                    .lines()
-                    .filter(line -> line.startsWith("a="))
-                    .map(line -> line.substring(2).strip())
-                    .toList();
+            List<String> attributes =
+                    Stream.concat(attributesOf(parts[i]), ofSession.stream()).toList();
             boolean disabled = fields.get(1).matches("0+(/.*)?") && !attributes.contains("bundle-only");
-            sections.add(
-                    new Section(fields.get(0), disabled, fields.get(2), fields.subList(3, fields.size()), attributes));
+            sections.add(new Section(fields.get(0), disabled, fields.get(2), fields.get(3), attributes));
         }
         return sections;
+    }
+
+    private static Stream<String> attributesOf(String part) {
+        return part.lines()
+                .filter(line -> line.startsWith("a="))
+                .map(line -> line.substring(2).strip());
     }
 }

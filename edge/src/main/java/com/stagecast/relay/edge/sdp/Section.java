@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param disabled whether its port is 0, other than to say that it is bundled (RFC 9143, 6)
  * @param attributes its {@code a=} lines without that prefix, and then those of the session
  */
-record Section(String kind, boolean disabled, String protocol, List<String> formats, List<String> attributes) {
+record Section(String kind, boolean disabled, String protocol, String firstFormat, List<String> attributes) {
     private static final Set<String> DIRECTIONS = Set.of("sendrecv", "sendonly", "recvonly", "inactive");
 
     boolean sends() {

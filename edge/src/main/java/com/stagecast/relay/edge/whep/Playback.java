@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** WHEP on one voice server: the players that called it, and those that it stands by for. */
@@ -139,16 +140,19 @@ public final class Playback {
     }
 
     private final class Application implements LocalListeners.Events {
-        private final Description offer;
         private final Client client;
         private final long turnNs;
+
+        /** Up to 64 KiB of the client's choosing, which must not last as long as its seat does. */
+        private @Nullable Description unanswered;
+
         private LocalListeners.Handle seat = () -> {};
         private @Nullable Player player;
         private boolean refused;
 
         Application(Description offer, Client client, long turnNs) {
             this.turnNs = turnNs;
-            this.offer = offer;
+            unanswered = offer;
             this.client = client;
         }
 
@@ -166,6 +170,8 @@ public final class Playback {
         }
 
         private void answer(Player.Admission admission) {
+            Description offer = Objects.requireNonNull(unanswered);
+            unanswered = null;
             OwnedCohort cohort = cohortFor(admission.room(), offer);
             player = new Player(Playback.this, cohort, admission, offer, client);
             cohort.players.add(player);

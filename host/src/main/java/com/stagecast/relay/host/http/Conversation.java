@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,15 +46,22 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** For a whole request to arrive, and again for its answer to leave; so a trickle of bytes holds nothing open. */
     private static final int PATIENCE_S = 60;
 
+    /** What comes before the path in a target that is a whole URL, which a server must take (RFC 9112, 3.2.2). */
+    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?#]*/?");
+
     private final Routes routes;
     private final Counters counters;
+    private final Budget budget;
+    private final Tab tab;
     private CompletionStage<?> lastAnswer = CompletableFuture.completedFuture(null);
     private @Nullable Future<?> deadline;
     private int unanswered;
 
-    Conversation(Routes routes, Counters counters) {
+    Conversation(Routes routes, Counters counters, Budget budget, Tab tab) {
         this.routes = routes;
         this.counters = counters;
+        this.budget = budget;
+        this.tab = tab;
     }
 
     @Override
@@ -72,9 +81,17 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+        if (!context.channel().isOpen()) {
+            return; // the rest of what was read before the connection was dropped
+        }
         extendDeadline(context);
         if (unanswered >= MAX_UNANSWERED) {
             drop(context, "http_too_many_pipelined");
+        } else if (message.decoderResult().cause() instanceof TooLongHttpContentException) {
+            Response refusal = routes.error(413, "the body is over " + HttpServer.MAX_BODY_BYTES + " bytes");
+            answer(
+                    context,
+                    (HttpUtil.isKeepAlive(message) ? refusal : refusal.withHeader("Connection", "close")).now());
         } else if (message.decoderResult().isFailure()) {
             Response refusal = routes.error(400, "the request is not HTTP/1.1, or its headers are too long");
             answer(context, refusal.withHeader("Connection", "close").now());
@@ -84,6 +101,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     private void route(ChannelHandlerContext context, FullHttpRequest message) {
+        message.setUri(ORIGIN.matcher(message.uri()).replaceFirst("/"));
         QueryStringDecoder uri = new QueryStringDecoder(message.uri());
         List<Routes.Match> matches;
         Map<String, List<String>> query;
@@ -115,8 +133,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
                 ByteBufUtil.getBytes(message.content()),
                 (InetSocketAddress) context.channel().remoteAddress());
         switch (match.target()) {
-            case Routes.Plain plain ->
-                answer(context, CompletableFuture.completedFuture(request).thenCompose(plain.handler()::handle));
+            case Routes.Plain plain -> answer(context, handle(plain.handler(), request));
             case Routes.Upgrade upgrade -> {
                 if (message.headers().containsValue("Upgrade", "websocket", true)) {
                     upgrade(context, message, upgrade.opener().apply(request));
@@ -127,6 +144,21 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
                 }
             }
         }
+    }
+
+    /** A handler may keep its request for longer than the client stays, so the memory is lent until it answers. */
+    private CompletionStage<Response> handle(Routes.Handler handler, Request request) {
+        int bytes = tab.finishedBytes();
+        if (!budget.lendToHandler(bytes)) {
+            counters.dropped("http_too_much_waiting").increment();
+            return routes.error(503, "too many requests wait for their answers")
+                    .withHeader("Retry-After", "1")
+                    .now();
+        }
+        CompletableFuture<Response> response =
+                CompletableFuture.completedFuture(request).thenCompose(handler::handle);
+        response.copy().orTimeout(PATIENCE_S, TimeUnit.SECONDS).whenComplete((_, _) -> budget.repay(bytes));
+        return response;
     }
 
     private Response noRoute(List<Routes.Match> otherMethods) {
@@ -150,8 +182,12 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
     private void write(ChannelHandlerContext context, FullHttpResponse response) {
         counters.get("http_responses_total:" + response.status().code()).increment();
         context.writeAndFlush(response)
-                .addListener(written -> unanswered--)
+                .addListener(written -> {
+                    unanswered--;
+                    tab.update();
+                })
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        tab.update();
     }
 
     private static FullHttpResponse encode(Response response) {

@@ -2,9 +2,11 @@ package com.stagecast.relay.host.http;
 
 import com.stagecast.relay.protocol.env.Counters;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -12,8 +14,8 @@ import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.util.ResourceLeakDetector;
@@ -33,6 +35,9 @@ public final class HttpServer implements AutoCloseable {
     /** For each thread. */
     public static final int MAX_CONNECTIONS = 10_000;
 
+    /** The most that is read from one connection before the others, and their audio, have a turn. */
+    private static final int READ_BYTES = 16 * 1024;
+
     private final EventLoopGroup threads;
     private final Channel listener;
 
@@ -49,14 +54,22 @@ public final class HttpServer implements AutoCloseable {
     /** Serves plain HTTP if {@code tls} is null. The counters that it writes all have "http" in their names. */
     public static HttpServer start(InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
-        return start(Stack.JDK, 1, local, tls, routes, counters, MAX_CONNECTIONS);
+        return start(Stack.JDK, 1, local, tls, routes, counters, MAX_CONNECTIONS, Budget.ofHeap(counters));
     }
 
     /** For a crowd. Connections are dealt round the threads, so the routes' handlers may run at the same time. */
     public static HttpServer startOnThreads(
             int threads, InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
-        return start(Stack.fastest(tls != null), threads, local, tls, routes, counters, threads * MAX_CONNECTIONS);
+        return start(
+                Stack.fastest(tls != null),
+                threads,
+                local,
+                tls,
+                routes,
+                counters,
+                threads * MAX_CONNECTIONS,
+                Budget.ofHeap(counters));
     }
 
     static HttpServer start(
@@ -66,7 +79,8 @@ public final class HttpServer implements AutoCloseable {
             @Nullable TlsFiles tls,
             Routes routes,
             Counters counters,
-            int maxConnections)
+            int maxConnections,
+            Budget budget)
             throws IOException {
         if (tls != null) {
             tls.prepare(stack);
@@ -76,12 +90,14 @@ public final class HttpServer implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(stack.listener())
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 1024, READ_BYTES))
                 .childHandler(new Connections(
                         stack,
                         tls,
                         routes,
                         counters,
                         new Places(maxConnections, counters),
+                        budget,
                         new Handshakes(threads, stack)))
                 .bind(local)
                 .awaitUninterruptibly();
@@ -122,6 +138,7 @@ public final class HttpServer implements AutoCloseable {
         private final Routes routes;
         private final Counters counters;
         private final Places places;
+        private final Budget budget;
         private final Handshakes handshakes;
 
         Connections(
@@ -130,6 +147,7 @@ public final class HttpServer implements AutoCloseable {
                 Routes routes,
                 Counters counters,
                 Places places,
+                Budget budget,
                 Handshakes handshakes) {
             this.stack = stack;
             this.handshakes = handshakes;
@@ -137,6 +155,7 @@ public final class HttpServer implements AutoCloseable {
             this.routes = routes;
             this.counters = counters;
             this.places = places;
+            this.budget = budget;
         }
 
         @Override
@@ -149,19 +168,23 @@ public final class HttpServer implements AutoCloseable {
             if (!places.admit(channel)) {
                 return;
             }
+            Tab tab = new Tab(channel, budget, tls != null);
+            channel.pipeline().addLast(tab);
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(stack, channel.alloc(), handshakes));
             }
             HttpDecoderConfig limits = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_LINE_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES);
+                    .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setHeadersFactory(tab.counting(DefaultHttpHeadersFactory.headersFactory()))
+                    .setTrailersFactory(tab.counting(DefaultHttpHeadersFactory.trailersFactory()));
             channel.pipeline()
                     .addLast(
                             new HttpServerCodec(limits),
+                            tab.pieces(),
                             new HttpServerKeepAliveHandler(),
-                            // Closes after refusing an Expect, or a client that never reads could pile refusals up.
-                            new HttpObjectAggregator(MAX_BODY_BYTES, true),
-                            new Conversation(routes, counters));
+                            new Bodies(),
+                            new Conversation(routes, counters, budget, tab));
         }
     }
 }

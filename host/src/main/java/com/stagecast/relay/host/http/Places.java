@@ -29,6 +29,19 @@ public final class Places {
         if (owner != null) {
             owner.spare(channel);
         }
+        Tab tab = channel.pipeline().get(Tab.class);
+        if (tab != null) {
+            tab.onSession();
+        }
+    }
+
+    /** Closes from the socket's end of the pipeline, since TLS and WebSocket would each wait to say goodbye. */
+    static void evict(Channel leaver) {
+        if (!leaver.eventLoop().inEventLoop()) {
+            leaver.eventLoop().execute(() -> evict(leaver));
+        } else if (leaver.isOpen()) {
+            leaver.pipeline().firstContext().close();
+        }
     }
 
     /** Returns false, having closed the connection, if there is no place for it. */
@@ -61,12 +74,7 @@ public final class Places {
         }
         counters.dropped("http_gave_way").increment();
         strangers.remove(leaver);
-        // From the socket's end of the pipeline, since TLS and WebSocket would each wait to say goodbye.
-        leaver.eventLoop().execute(() -> {
-            if (leaver.isOpen()) {
-                leaver.pipeline().firstContext().close();
-            }
-        });
+        leaver.eventLoop().execute(() -> evict(leaver));
         return true;
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.http;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -16,6 +17,9 @@ enum Stack {
     JDK,
     /** Netty's epoll and BoringSSL, for a port with a crowd. */
     NATIVE;
+
+    /** Audio is written between two passes over the connections that have something to read, so a pass must be short. */
+    private static final int CONNECTIONS_PER_PASS = 64;
 
     /** Netty unpacks its libraries into the temporary folder, from which a host may forbid running code. */
     static Stack fastest(boolean needsTls) {
@@ -35,7 +39,9 @@ enum Stack {
     }
 
     IoHandlerFactory io() {
-        return this == NATIVE ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return this == NATIVE
+                ? EpollIoHandler.newFactory(CONNECTIONS_PER_PASS, DefaultSelectStrategyFactory.INSTANCE)
+                : NioIoHandler.newFactory();
     }
 
     Class<? extends ServerChannel> listener() {

@@ -71,7 +71,7 @@ final class Strangers<C> {
         return evensShares || nowNs - oldest.getValue() > GRACE_NS ? oldest.getKey() : null;
     }
 
-    private static String prefixOf(InetAddress address) {
+    static String prefixOf(InetAddress address) {
         byte[] bytes = address.getAddress();
         return HexFormat.of().formatHex(Arrays.copyOf(bytes, Math.min(bytes.length, PREFIX_BYTES)));
     }

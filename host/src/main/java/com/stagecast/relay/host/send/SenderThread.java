@@ -66,9 +66,7 @@ final class SenderThread {
 
     void add(long deadlineNs, Socket from, Address to, byte[] datagram, int offset, int length) {
         while (isFull(length)) {
-            if (!thread.isAlive()) {
-                throw new AssertionError(thread.getName() + " has died");
-            }
+            requireAlive();
             waits.increment();
             publish();
             LockSupport.parkNanos(FULL_WAIT_NS);
@@ -110,6 +108,7 @@ final class SenderThread {
     }
 
     void addUpCounters() {
+        requireAlive();
         own.snapshot().forEach((name, value) -> {
             total.get(name).add(value - addedUp.getOrDefault(name, 0L));
             addedUp.put(name, value);
@@ -124,6 +123,13 @@ final class SenderThread {
             thread.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** An error, so that it ends the producer too. */
+    private void requireAlive() {
+        if (!thread.isAlive() && !stopped) {
+            throw new AssertionError(thread.getName() + " has died");
         }
     }
 

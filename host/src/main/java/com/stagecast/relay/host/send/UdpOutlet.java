@@ -23,7 +23,7 @@ final class UdpOutlet implements Outlet {
 
     @Override
     public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
-        if (from.fd() != socket.fd()) {
+        if (!from.equals(socket)) {
             flush();
             socket = from;
         }

@@ -81,7 +81,14 @@ class HttpServerTest {
                 .webSocket("/ws/{room}", _ -> new Keeper())
                 .add("GET", "/", _ -> Response.empty(204).now());
         server = HttpServer.start(
-                Stack.NATIVE, 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, routes, counters, 3);
+                Stack.NATIVE,
+                1,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                routes,
+                counters,
+                3,
+                Budget.ofHeap(counters));
         try (Socket seated = ask("127.0.0.1", UPGRADE, "kept");
                 Socket oldest = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
                 Socket _ = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
@@ -132,6 +139,19 @@ class HttpServerTest {
                 .contains("Allow: GET");
         assertThat(raw("PUT /slow HTTP/1.1\r\nConnection: close\r\nContent-Length: 70000\r\n\r\n"))
                 .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void aBodyThatIsTooLongIsRefusedInWordsAndInItsTurn() throws IOException {
+        String tooLong = "PUT /slow HTTP/1.1\r\nContent-Length: 70000\r\n\r\n" + "x".repeat(70_000);
+
+        assertThat(raw("GET /slow HTTP/1.1\r\n\r\n" + tooLong + "GET /release HTTP/1.1\r\nConnection: close\r\n\r\n"))
+                .containsSubsequence("first", " 413 ", "the body is over 65536 bytes", "second");
+    }
+
+    @Test
+    void takesAWholeUrlAsATarget() throws IOException {
+        assertThat(get("http://relay.example:7401/rooms/a?x=1")).endsWith("<a>");
     }
 
     @Test

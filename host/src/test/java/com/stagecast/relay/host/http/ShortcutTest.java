@@ -158,7 +158,14 @@ class ShortcutTest {
             }
         });
         server = HttpServer.start(
-                stack, 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, routes, new Counters(), 10);
+                stack,
+                1,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                tls,
+                routes,
+                new Counters(),
+                10,
+                Budget.ofHeap(new Counters()));
     }
 
     /** It trusts only the certificate of that key. */

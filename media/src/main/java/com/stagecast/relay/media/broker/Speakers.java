@@ -208,9 +208,6 @@ final class Speakers implements Guests {
         }
         while (in.remaining() > 0) {
             frame.read(in, connection.clock, now);
-            if (frame.sequence() > Frame.MAX_SEQUENCE) {
-                throw new MalformedException("a sequence is over 2^53");
-            }
             if (microphone.isNew(frame)
                     && connection.spend(now)
                     && gate.admit(microphone.room, microphone.speaker, frame)) {

@@ -148,8 +148,19 @@ public final class Subscriber {
             }
             health.onTimelyFrame();
             if (wanted.contains(room)) {
-                sink.onFrame(room, frame);
+                pass(room);
             }
+        }
+    }
+
+    /** A bug that one room's frame reaches must not cost the other rooms in its datagram theirs. */
+    private void pass(long room) {
+        try {
+            sink.onFrame(room, frame);
+        } catch (RuntimeException bug) {
+            env.post(() -> {
+                throw bug;
+            });
         }
     }
 

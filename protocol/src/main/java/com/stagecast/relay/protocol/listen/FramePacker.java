@@ -4,7 +4,6 @@ import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -92,9 +91,7 @@ public final class FramePacker {
         int lifeUs = (flags & LIFE) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
         long captureNs = server.earliestLocalNs(stampUs - in.count() * (AGE_UNIT_NS / 1000), nowNs);
         int length = (flags & TO_THE_END) != 0 ? in.remaining() : in.count();
-        if (length > Frame.MAX_PAYLOAD_BYTES || durationUs > Frame.MAX_DURATION_US || (sequence | mediaUs) < 0) {
-            throw new MalformedException("a frame is past its limits");
-        }
+        Frame.checkRead(sequence, mediaUs, durationUs, length);
         Lane lane = (flags & LANE_B) != 0 ? Lane.B : Lane.A;
         boolean startsTake = (flags & STARTS_TAKE) != 0;
         return new Frame(

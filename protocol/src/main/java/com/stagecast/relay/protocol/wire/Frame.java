@@ -64,6 +64,16 @@ public record Frame(
         }
     }
 
+    /** The bounds of the protocol, for whoever reads a frame from a peer. */
+    public static void checkRead(long sequence, long mediaUs, int durationUs, int payloadBytes) {
+        if ((sequence | mediaUs) < 0 || sequence > MAX_SEQUENCE) {
+            throw new MalformedException("a frame's sequence or time is out of range");
+        }
+        if (durationUs <= 0 || durationUs > MAX_DURATION_US || payloadBytes > MAX_PAYLOAD_BYTES) {
+            throw new MalformedException("a frame lasts no time, or is too long or too large");
+        }
+    }
+
     /** This frame as a broker passes it on. */
     public Frame via(Lane brokerLane, long epoch) {
         return new Frame(

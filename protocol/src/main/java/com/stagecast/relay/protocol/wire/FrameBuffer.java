@@ -38,9 +38,7 @@ public final class FrameBuffer implements FrameHead {
         brokerEpoch = in.varint();
         lifeUs = (flags & CUT_SHORT) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
         int length = in.count();
-        if (length > Frame.MAX_PAYLOAD_BYTES || durationUs > Frame.MAX_DURATION_US) {
-            throw new MalformedException("a frame is too large or too long");
-        }
+        Frame.checkRead(sequence, mediaUs, durationUs, length);
         return setPayload(in.array(), in.skip(length), length);
     }
 

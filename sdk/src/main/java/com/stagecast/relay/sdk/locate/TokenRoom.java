@@ -17,7 +17,8 @@ public final class TokenRoom {
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/])|.)");
 
-    private static final Pattern BASE64_URL = Pattern.compile("[A-Za-z0-9_-]+");
+    /** A JWT should have no padding, but servers take it. */
+    private static final Pattern BASE64_URL = Pattern.compile("([A-Za-z0-9_-]+)={0,2}");
 
     private TokenRoom() {}
 
@@ -40,10 +41,11 @@ public final class TokenRoom {
 
     private static String claims(String token) {
         String[] parts = token.split("\\.", -1);
-        if (parts.length != 3 || !BASE64_URL.matcher(parts[1]).matches() || parts[1].length() % 4 == 1) {
+        Matcher encoded = BASE64_URL.matcher(parts.length == 3 ? parts[1] : "");
+        if (!encoded.matches() || encoded.group(1).length() % 4 == 1) {
             throw new IllegalArgumentException("the token is not a signed JWT");
         }
-        return new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8);
+        return new String(Base64.getUrlDecoder().decode(encoded.group(1)), UTF_8);
     }
 
     /** The other escapes stand for control characters, which no name may hold, so any one of those will do. */

@@ -102,7 +102,7 @@ public final class RunningNode implements AutoCloseable {
         return health.counters();
     }
 
-    /** Completes if the node cannot go on, as when its disk fails. */
+    /** Completes if the node cannot go on, as when its disk fails or the thread of a role ends. */
     public CompletableFuture<Throwable> failure() {
         return failure;
     }
@@ -127,7 +127,7 @@ public final class RunningNode implements AutoCloseable {
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE ? config.tuning().sending() : Sending.UDP;
-            MachineLoop loop = keep(MachineLoop.bind(label(role), config.bindOf(role), sending));
+            MachineLoop loop = loop(label(role), config.bindOf(role), sending);
             if (hooks.putsAudioFirst() && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER)) {
                 loop.putFirst();
             }
@@ -153,6 +153,13 @@ public final class RunningNode implements AutoCloseable {
         var _ = timer("versions")
                 .scheduleWithFixedDelay(new VersionWatch(() -> counters().values()), 5, 5, TimeUnit.SECONDS);
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+    }
+
+    /** A node without one of its threads is worse than none: it keeps its ports, and nothing restarts it. */
+    private MachineLoop loop(String name, Address local, Sending sending) throws IOException {
+        MachineLoop loop = keep(MachineLoop.bind(name, local, sending));
+        var _ = loop.failure().thenAccept(failure::complete);
+        return loop;
     }
 
     /** A voice server that is a broker too watches on its voice thread, where the edge counts its speakers. */
@@ -196,13 +203,14 @@ public final class RunningNode implements AutoCloseable {
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
         HttpServer server = keep(HttpServer.startOnThreads(
                 config.tuning().threads(), config.bindOf(Service.EDGE), tls, routes, counters));
+        keep(loop); // again, so that it stops before the server, whose threads it hands work to
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);
         }
     }
 
     private void startCanary(Started<VoiceServer> voice) throws IOException {
-        MachineLoop loop = keep(MachineLoop.bind("canary", Address.of(config.bindOf(Service.CANARY))));
+        MachineLoop loop = loop("canary", Address.of(config.bindOf(Service.CANARY)), Sending.UDP);
         if (hooks.putsAudioFirst()) {
             loop.post(Priority.MIXED::take);
         }

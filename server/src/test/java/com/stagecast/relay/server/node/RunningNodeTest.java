@@ -1,9 +1,11 @@
 package com.stagecast.relay.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
@@ -16,6 +18,7 @@ import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -42,14 +45,20 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -381,6 +390,77 @@ class RunningNodeTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> RunningNode.start(dir, "two", Hooks.NONE))
                 .withMessageContaining("stagecast keys issue");
+    }
+
+    @Test
+    void failsWhenTheThreadOfARoleEnds() throws Exception {
+        Error shortage = new OutOfMemoryError("no direct memory");
+        CompletableFuture<Env> broker = new CompletableFuture<>();
+        running.add(RunningNode.start(dir, "two", new Hooks() {
+            @Override
+            public Env env(Role role, Env real) {
+                broker.complete(real);
+                return real;
+            }
+        }));
+
+        broker.get().post(() -> {
+            throw shortage;
+        });
+
+        assertThat(running.getFirst().failure().get(20, TimeUnit.SECONDS)).isSameAs(shortage);
+    }
+
+    @Test
+    void admitsASpeakerWhoseTokenIsPaddedAndStopsWithoutABugBesideWebSockets() throws Exception {
+        // On the loopback address, the edge needs no TLS.
+        List<NodeConfig> onLoopback = dir.read().nodes().stream()
+                .map(each -> NodeConfig.of(each.node()))
+                .toList();
+        dir = ClusterDir.create(folder, new ClusterFile(onLoopback));
+        start("one", "two");
+        admin(new Write.CreateRoom("final"));
+        admin(new Write.GrantFloor("final", "p0"));
+        await(() -> canary() == CanaryState.QUIET); // so the voice server knows the room
+        Counters voice = running.getFirst().counters().get("voice");
+        String edge = "ws://127.0.0.77:"
+                + dir.read().node("one").addressOf(NodeConfig.Service.EDGE).port();
+        HttpClient http = HttpClient.newHttpClient();
+        try {
+            for (int i = 0; i < 8; i++) {
+                String role = i == 0 ? "speaker" : "listener";
+                http.newWebSocketBuilder()
+                        .buildAsync(
+                                URI.create(edge + (i == 0 ? "/v1/speak" : "/v1/listen")), new WebSocket.Listener() {})
+                        .get()
+                        .sendText(
+                                padded("{'sub':'p" + i + "','room':'final','role':'" + role + "','exp':9999999999}"),
+                                true)
+                        .get();
+            }
+            await(() -> voice.get("loop_errors_total").value() > 0
+                    || (voice.get("ingest_speakers").value() == 1
+                            && voice.get("listeners").value() == 7));
+            assertThat(voice.get("ingest_speakers").value()).isEqualTo(1);
+            stop();
+        } finally {
+            http.shutdownNow();
+        }
+
+        assertThat(voice.get("loop_errors_total").value()).isZero();
+    }
+
+    /** As a minter writes it that forgets to strip base64's padding. */
+    private String padded(String claims) throws Exception {
+        String json = claims.replace('\'', '"') + " ".repeat(4 - claims.length() % 3);
+        Base64.Encoder base64 = Base64.getUrlEncoder();
+        String signed = base64.encodeToString("{\"alg\":\"EdDSA\"}".getBytes(UTF_8)) + "."
+                + base64.encodeToString(json.getBytes(UTF_8));
+        byte[] secret = OctetKeyPair.parse(Files.readString(dir.secrets().tokenKeyFile()))
+                .getDecodedD();
+        byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
+        Ed25519.sign(secret, 0, signed.getBytes(UTF_8), 0, signed.length(), signature, 0);
+        return signed + "." + base64.encodeToString(signature);
     }
 
     private void start(String... names) throws Exception {

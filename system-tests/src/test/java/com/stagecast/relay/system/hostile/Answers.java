@@ -8,7 +8,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 
 /** Reads what a server has said to a {@link Rogue}, and fails the test if that is of another kind. */
-final class Answers {
+public final class Answers {
     private Answers() {}
 
     static Reply lastReply(Rogue rogue) {
@@ -23,7 +23,7 @@ final class Answers {
         return ((Reply.End) lastReply(rogue)).reason();
     }
 
-    static SpeakMessage.Status statusOf(Rogue rogue) {
+    public static SpeakMessage.Status statusOf(Rogue rogue) {
         return SpeakMessage.Status.read(firstAnswer(rogue, SpeakMessage.STATUS));
     }
 

@@ -16,9 +16,14 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.sdp.SdpException;
 import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.listen.FramePacker;
+import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -31,6 +36,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +128,46 @@ class ParserFuzzTest {
                         .allMatch(line -> line.matches("(?s)[vostacm]=.+")));
     }
 
+    /** A stretch of an offer is repeated until the body is full, which is what overflows a pattern's stack. */
+    @Test
+    void longOffer() {
+        String offer = WhepPlayer.offer(new DtlsIdentity(), 1).replaceAll("(?<=sha-256 ).*", "AB:".repeat(31) + "AB");
+        Random random = new Random(1);
+        int taken = 0;
+        for (int round = 0; round < Mutator.rounds(500); round++) {
+            int from = random.nextInt(offer.length() - 8);
+            String stretch = offer.substring(from, from + 1 + random.nextInt(8));
+            try {
+                Description read = new Description(
+                        offer.substring(0, from) + stretch.repeat(60_000 / stretch.length()) + offer.substring(from));
+                assertThat(read.longestPacketUs()).isBetween(0, Frame.MAX_DURATION_US);
+                assertThat(read.redType().orElse(0)).isBetween(0, 127);
+                taken++;
+            } catch (SdpException refused) {
+                assertThat(refused.getMessage()).hasSizeLessThan(100);
+            }
+        }
+        assertThat(taken).isPositive();
+    }
+
+    @Test
+    void framesPlainAndPacked() {
+        Frame good = new Frame(3, Frame.MAX_SEQUENCE, true, 9, 1, 5000, 70_000, Lane.B, 2, new byte[4]);
+        Writer plain = new Writer();
+        good.write(plain);
+        Writer packed = new Writer();
+        new FramePacker().start(9, 0, 0).write(new FrameBuffer().set(good), false, packed);
+
+        fuzz(
+                plain.toBytes(),
+                MalformedException.class,
+                bytes -> assertInBounds(Frame.read(new Reader(bytes), new PeerClock(), 0)));
+        fuzz(
+                packed.toBytes(),
+                MalformedException.class,
+                bytes -> assertInBounds(new FramePacker().start(9, 0, 0).read(new Reader(bytes), new PeerClock(), 0)));
+    }
+
     @Test
     void opusPacket() {
         fuzz(
@@ -140,6 +186,13 @@ class ParserFuzzTest {
                     assertThat(RtpHeader.read(in).withoutPadding(in.raw(in.remaining())))
                             .hasSizeLessThanOrEqualTo(packet.length - RtpHeader.BYTES);
                 });
+    }
+
+    private static void assertInBounds(Frame frame) {
+        assertThat(frame.durationUs()).isBetween(1, Frame.MAX_DURATION_US);
+        assertThat(frame.sequence()).isBetween(0L, Frame.MAX_SEQUENCE);
+        assertThat(frame.lifeUs()).isBetween(0, Frame.FULL_LIFE_US);
+        assertThat(frame.payload()).hasSizeLessThanOrEqualTo(Frame.MAX_PAYLOAD_BYTES);
     }
 
     private static byte[] stunCheck() {

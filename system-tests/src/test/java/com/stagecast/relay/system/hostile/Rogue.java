@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Random;
 
 /** A client that shakes hands properly, and then says what a test tells it to, from any address. */
-final class Rogue implements Machine, Env {
+public final class Rogue implements Machine, Env {
     /** What the server has said on the session. */
     final List<byte[]> answers = new ArrayList<>();
 
@@ -28,7 +28,7 @@ final class Rogue implements Machine, Env {
     private final Random random;
     private Address from;
 
-    Rogue(SimCluster cluster, Address server, Dialer.Greeting greeting, long session) {
+    public Rogue(SimCluster cluster, Address server, Dialer.Greeting greeting, long session) {
         world = cluster.world();
         process = cluster.client();
         from = process.address();
@@ -43,11 +43,11 @@ final class Rogue implements Machine, Env {
         world.runUntil(() -> !answers.isEmpty(), 2 * Timing.SECOND);
     }
 
-    Address address() {
+    public Address address() {
         return process.address();
     }
 
-    void say(Address source, byte[] message) {
+    public void say(Address source, byte[] message) {
         from = source;
         dialer.session().send(this, new Writer().raw(message));
     }

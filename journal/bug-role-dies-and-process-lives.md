@@ -1,0 +1,13 @@
+# A role's thread ended while its process lived
+
+**Found by** a model-run stress test on real processes, and a reading of the code.
+
+**How it showed.** After a shortage of direct memory the voice thread was gone, its listeners heard nothing, and the unit never restarted the node. By the code, a role whose every tick threw was retried for ever, and an exception in one frame dropped the rest of its datagram, which holds other rooms' frames.
+
+**Cause.** `Loop` caught only `RuntimeException`, and told nobody when an `Error` ended it. Each source's port took 92 KiB of direct memory on the voice thread, which only a collection gave back.
+
+**Fix.** A loop reports its end, and the node exits on that. An error in offloaded work or the end of a sender thread ends the loop, and so do 2 s in which every tick of the role throws. A stack overflow counts as an exception, since input can cause one. `Subscriber` passes each frame on by itself, and a WHIP or WHEP request whose opener throws gets 500. Sources' ports share one batch.
+
+**Cost.** None measured. A role that throws once still carries on, perhaps half updated: ending it would let one datagram stop every node.
+
+**Test.** `MachineLoopTest`, `RunningNodeTest.failsWhenTheThreadOfARoleEnds`, `HostileSpeakerTest.aBugThatOneFrameReachesCostsTheRestOfItsDatagramNothing`.
