@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -136,6 +137,37 @@ class LostDiskTest {
             group.stop(followers.get(2));
 
             assertThat(group.settledLines()).startsWith("first");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aGroupOfTwoOutlivesEitherDisk(Loss loss) throws IOException {
+        try (TestGroup group = new TestGroup(root, 2).startAll()) {
+            group.write("first");
+            for (String name : group.names()) {
+                group.stop(name);
+                Disks.copy(group.disk(name), group.disk("old-" + name));
+                group.startAll().write("before-losing-" + name);
+                group.stopAll();
+                lose(group, name, loss);
+
+                assertThat(group.startAll().settledLines()).contains("first", "before-losing-" + name);
+            }
+        }
+    }
+
+    /** The two cannot tell this from {@link #keepsAWriteWhoseOnlySoundCopyIsAway}, where to go on would lose a write. */
+    @Test
+    @KnownIssue("two of three are up")
+    void oneOfThreeRejoinsWhileAnotherIsGone() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            List<String> followers = group.othersThan(group.write("first").name);
+            followers.forEach(group::stop);
+            TestGroup.await("the leader to give up", () -> group.findLeader().isEmpty());
+            group.start(followers.getFirst());
+
+            assertThat(group.electsSoon()).as("two of three are up").isTrue();
         }
     }
 
