@@ -12,6 +12,7 @@ import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.ingest.Whip;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.socket.Sockets;
@@ -83,9 +84,11 @@ public final class Edge implements Signalling.Openers {
         Routes routes = new Routes();
         Resources resources = new Resources(context.env(), context.self().name());
         Signposts signposts = new Signposts(context.self(), voice, config);
-        new Signalling(this, context.env()::post, resources, signposts).addTo(new AnyOrigin(routes));
+        Doorman doorman = new Doorman(context.env());
+        new Signalling(this, context.env()::post, doorman, resources, signposts).addTo(new AnyOrigin(routes));
         RoomPage.addTo(routes);
-        new Sockets(context, voice, signposts, httpCounters).addTo(routes, ingest, resources, config.ownVoice());
+        new Sockets(context, voice, signposts, httpCounters)
+                .addTo(routes, doorman, ingest, resources, config.ownVoice());
         return routes;
     }
 

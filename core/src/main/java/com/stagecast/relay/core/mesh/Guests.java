@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.wire.Reader;
+import java.util.function.Consumer;
 
 /** The part of a role that serves clients on the port that it shares with the {@link Mesh}. */
 public interface Guests {
@@ -26,8 +27,12 @@ public interface Guests {
         return Long.MAX_VALUE;
     }
 
-    /** A client has said hello. It repeats itself until something is sent on the session. */
-    void onHello(Acceptor.Hello hello);
+    /**
+     * A client has said hello. It repeats itself until something is sent on the session.
+     *
+     * @param onChecked to be told whether somebody whom we trust has signed its token
+     */
+    void onHello(Acceptor.Hello hello, Consumer<Boolean> onChecked);
 
     /** A client repeated its hello, so it may have missed the answer. Anybody can replay one. */
     void onHelloAgain(long session);

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.mesh;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Suspects;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Acceptor;
@@ -43,6 +44,7 @@ final class Handshakes {
 
     private final TurnedAway turnedAway = new TurnedAway();
 
+    private final Suspects suspects = new Suspects();
     private long lastAtWorkersNs;
     private @Nullable KeySet keysInForce;
 
@@ -87,6 +89,9 @@ final class Handshakes {
             if (guests != null && knock.caller() != Caller.NODE) {
                 guests.onHelloAgain(id);
             }
+        } else if (knock.caller() != Caller.TICKET && !suspects.admits(from, env.nowNs())) {
+            env.counters().dropped("suspect_host").increment();
+            acceptor.busy(from, id, Timing.SECOND);
         } else if (admits(from, id, knock.caller(), guests)) {
             knock.claim();
             opening[knock.caller().ordinal()]++;
@@ -94,10 +99,11 @@ final class Handshakes {
                 env.offload(
                         () -> Optional.ofNullable(knock.open()).map(this::identify),
                         Optional.empty(),
-                        finish(knock, onNode));
+                        finish(from, knock, onNode.andThen(_ -> suspects.onChecked(from, true))));
             } else if (knock.caller() == Caller.TICKET) {
                 // With no key exchange, opening it costs less than handing it to a worker.
-                finish(knock, guests::onHello).accept(Optional.ofNullable(knock.open()));
+                this.<Acceptor.Hello>finish(from, knock, hello -> guests.onHello(hello, _ -> {}))
+                        .accept(Optional.ofNullable(knock.open()));
             } else {
                 waiting.add(new Waiting(from, id, knock, env.nowNs()));
                 openWaiting(guests);
@@ -115,10 +121,11 @@ final class Handshakes {
             turnAway(late.from(), late.id(), guests.busyForNs(Caller.TOKEN, Guests.TOO_MANY));
         }
         while (!waiting.isEmpty() && tokensAtWorkers() < MAX_TOKENS_AT_WORKERS) {
-            Acceptor.Knock knock = waiting.remove().knock();
+            Waiting next = waiting.remove();
+            Acceptor.Knock knock = next.knock();
             env.offload(() -> Optional.ofNullable(knock.open()), Optional.<Acceptor.Hello>empty(), opened -> {
                 lastAtWorkersNs = env.nowNs() - nowNs;
-                finish(knock, guests::onHello).accept(opened);
+                finish(next.from(), knock, greeter(next.from(), guests)).accept(opened);
                 openWaiting(guests);
             });
         }
@@ -150,15 +157,27 @@ final class Handshakes {
         }
     }
 
-    private <T> Consumer<Optional<T>> finish(Acceptor.Knock knock, Consumer<T> next) {
+    private Consumer<Acceptor.Hello> greeter(Address from, Guests guests) {
+        return hello -> guests.onHello(hello, passed -> suspects.onChecked(from, passed));
+    }
+
+    private <T> Consumer<Optional<T>> finish(Address from, Acceptor.Knock knock, Consumer<T> next) {
         return opened -> {
             opening[knock.caller().ordinal()]--;
             try {
-                opened.ifPresentOrElse(next, env.counters().dropped("bad_hello")::increment);
+                opened.ifPresentOrElse(next, () -> onFailure(from, knock, "bad_hello"));
             } catch (MalformedException e) {
-                env.counters().dropped("malformed").increment();
+                onFailure(from, knock, "malformed");
             }
         };
+    }
+
+    /** A ticket costs little to try, and a whole crowd's go stale together. */
+    private void onFailure(Address from, Acceptor.Knock knock, String reason) {
+        env.counters().dropped(reason).increment();
+        if (knock.caller() != Caller.TICKET) {
+            suspects.onChecked(from, false);
+        }
     }
 
     private boolean admits(Address from, long id, Caller caller, @Nullable Guests guests) {

@@ -8,7 +8,9 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import java.text.ParseException;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * afresh although a whole crowd's tokens share one.
  */
 record SignedToken(JWSHeader header, byte[] signingInput, byte[] payload, byte[] signature) {
+    private static final List<String> DATES = List.of("exp", "nbf", "iat");
+    private static final long LAST_SECOND =
+            Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
+
     private static volatile @Nullable JWSHeader lastHeader;
 
     /** Throws an unchecked exception for some malformed tokens. */
@@ -39,6 +45,14 @@ record SignedToken(JWSHeader header, byte[] signingInput, byte[] payload, byte[]
         Map<String, Object> members = JSONObjectUtils.parse(new String(payload, UTF_8));
         if (members == null) {
             throw new ParseException("the claims are no object", 0);
+        }
+        for (String date : DATES) {
+            // Nimbus would let the milliseconds overflow, and so turn a distant past into the future.
+            members.computeIfPresent(
+                    date,
+                    (_, value) -> value instanceof Number seconds
+                            ? (Object) Math.clamp((long) seconds.doubleValue(), 0, LAST_SECOND)
+                            : value);
         }
         return JWTClaimsSet.parse(members);
     }

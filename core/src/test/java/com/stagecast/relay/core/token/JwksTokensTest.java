@@ -53,6 +53,20 @@ class JwksTokensTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"9223372036854775807", "9223372036854776", "18446744073709552", "1e30", "9.3e15"})
+    void takesADistantDateForWhatItSays(String seconds) throws Exception {
+        String header = "{\"alg\":\"EdDSA\"}";
+        String claims = "{\"sub\":\"a\",\"role\":\"admin\",\"exp\":";
+
+        assertThat(tokens.verify(signed(header, claims + seconds + "}"), NOW_MS).isExpired(NOW_MS))
+                .isFalse();
+        assertThat(tokens.verify(signed(header, claims + "-" + seconds + "}"), NOW_MS)
+                        .isExpired(NOW_MS))
+                .isTrue();
+        assertBad(signed(header, claims + "1,\"nbf\":" + seconds + "}"), "not valid yet");
+    }
+
     @Test
     void trustsOnlyItsOwnKeysAndRefusesASetThatIsUnusable() throws Exception {
         Minter next = new Minter(SigningKey.generate(random));
@@ -109,8 +123,10 @@ class JwksTokensTest {
             "aud":"relay"            | "iss":"relay"                | 'aud'
             "aud":"relay","iss":"id" | "aud":"relay","iss":"id"     |
             "aud":"relay","iss":"id" | "aud":"relay","iss":"other"  | 'iss'
-            "iss":"id"               | "aud":"relay"                | 'iss'
-            "use":"sig"              | "aud":"shop","iss":"anybody" |
+            "iss":"id"               | "iss":"relay"                | 'iss'
+            "use":"sig"              | "aud":"shop","iss":"anybody" | 'aud'
+            "iss":"id"               | "aud":["shop"],"iss":"id"    | 'aud'
+            "use":"sig"              | "iss":"anybody"              |
             """)
     void takesFromASharedKeyOnlyTheTokensThatAreMeantForTheRelay(String members, String claims, String cause)
             throws Exception {

@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.sdp.SdpException;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Request;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.protocol.wire.Reason;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -43,12 +45,14 @@ public final class Signalling {
 
     private final Openers openers;
     private final Executor loop;
+    private final Doorman doorman;
     private final Resources resources;
     private final Signposts signposts;
 
-    public Signalling(Openers openers, Executor loop, Resources resources, Signposts signposts) {
+    public Signalling(Openers openers, Executor loop, Doorman doorman, Resources resources, Signposts signposts) {
         this.openers = openers;
         this.loop = loop;
+        this.doorman = doorman;
         this.resources = resources;
         this.signposts = signposts;
     }
@@ -60,6 +64,8 @@ public final class Signalling {
         routes.add("GET", "/v1/servers", _ -> CompletableFuture.supplyAsync(this::servers, loop));
         routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
         routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, resource -> patch(request, resource)));
+        // OBS puts a relative Location in place of the whole path.
+        routes.add("DELETE", "/sessions/{name}", request -> withSession(request, Signalling::delete));
         for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
             routes.add("GET", path, _ -> Response.empty(204).now());
             routes.addPreflight(path, SDP);
@@ -121,16 +127,23 @@ public final class Signalling {
             return Refusals.of(Reason.BAD_TOKEN, 0).now();
         }
         Call call = new Call(token, redirects && request.query("moved") == null, iceFragment, sessionsFrom(request));
-        var _ = CompletableFuture.runAsync(() -> opener.accept(token, call), loop)
-                .exceptionally(bug -> {
-                    call.response.completeExceptionally(bug);
-                    return null;
-                });
+        Runnable knock = () -> doorman.admit(request.remote(), call, admitted -> opener.accept(token, admitted));
+        var _ = CompletableFuture.runAsync(knock, loop).exceptionally(bug -> {
+            call.response.completeExceptionally(bug);
+            return null;
+        });
         return call.response;
     }
 
-    /** Relative, since only the client knows the name, the scheme and the path prefix under which it reached us. */
-    private static String sessionsFrom(Request request) {
+    /**
+     * Relative, since only the client knows the name, the scheme and the path prefix under which it reached us. But OBS
+     * would lose a prefix, so an encoder is given the whole of a public URL that has one.
+     */
+    private String sessionsFrom(Request request) {
+        String own = request.path().endsWith("/whip") ? signposts.ownUrl() : null;
+        if (own != null && !URI.create(own).getPath().isEmpty()) {
+            return own + SESSIONS;
+        }
         return request.params().containsKey("ssrc") ? "../sessions/" : "sessions/";
     }
 

@@ -36,6 +36,12 @@ public final class Signposts {
         return config.urls().apply(node);
     }
 
+    /** Any thread may call it. */
+    @Nullable
+    String ownUrl() {
+        return urlOf(self);
+    }
+
     /** The URL of the other node that has this session, for a request that a load balancer has sent astray. */
     public @Nullable String ownerOf(String session) {
         Node owner = voice.mesh().catalog().node(Resources.nodeOf(session));

@@ -4,8 +4,10 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.http.Signposts;
 import com.stagecast.relay.edge.ingest.Ingest;
+import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.socket.Tunnel.Destination;
+import com.stagecast.relay.host.http.Request;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
@@ -13,6 +15,7 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,14 +38,15 @@ public final class Sockets {
         this.httpCounters = httpCounters;
     }
 
-    public void addTo(Routes routes, Ingest ingest, Resources resources, Address ownVoice) {
+    public void addTo(Routes routes, Doorman doorman, Ingest ingest, Resources resources, Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
-        routes.webSocket("/v1/listen", _ -> new BrowserSocket(this, listeners::seat));
+        routes.webSocket("/v1/listen", request -> showingAToken(doorman, request, listeners::seat));
         routes.webSocket("/v1/standby", _ -> new BrowserSocket(this, listeners::standBy));
         routes.webSocket(
                 "/v1/speak",
-                _ -> new BrowserSocket(
-                        this,
+                request -> showingAToken(
+                        doorman,
+                        request,
                         (token, _, client) -> ingest.open(token, 0, client, source -> client.onOpened(source, ""))));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
@@ -51,6 +55,14 @@ public final class Sockets {
                 request -> new Tunnel(
                         this,
                         CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post)));
+    }
+
+    private BrowserSocket showingAToken(Doorman doorman, Request request, BrowserSocket.Opener opener) {
+        InetSocketAddress remote = request.remote();
+        return new BrowserSocket(
+                this,
+                (token, channel, client) ->
+                        doorman.admit(remote, client, admitted -> opener.open(token, channel, admitted)));
     }
 
     Seconds secondsOn(EventExecutor thread) {

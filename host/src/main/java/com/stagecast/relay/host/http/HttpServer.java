@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.http;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -160,7 +161,8 @@ public final class HttpServer implements AutoCloseable {
 
         @Override
         protected void initChannel(SocketChannel channel) {
-            if (handshakes.isFull()) {
+            Address host = Address.of(channel.remoteAddress()).host();
+            if (handshakes.isFullFor(host)) {
                 counters.dropped("http_too_many_handshakes").increment();
                 var _ = channel.close();
                 return;
@@ -171,7 +173,7 @@ public final class HttpServer implements AutoCloseable {
             Tab tab = new Tab(channel, budget, tls != null);
             channel.pipeline().addLast(tab);
             if (tls != null) {
-                channel.pipeline().addLast(tls.newHandler(stack, channel.alloc(), handshakes));
+                channel.pipeline().addLast(tls.newHandler(stack, channel.alloc(), handshakes.of(host)));
             }
             HttpDecoderConfig limits = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_LINE_BYTES)

@@ -1,10 +1,10 @@
 package com.stagecast.relay.host.http;
 
+import com.stagecast.relay.protocol.env.Address;
 import java.net.InetAddress;
-import java.util.Arrays;
+import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Strangers<C> {
     /** Time enough for an honest client to get a session, so that those behind one address do not undo each other. */
     static final long GRACE_NS = 10_000_000_000L;
-
-    /** An IPv6 host is given a whole /64, and may use any address in it. */
-    private static final int PREFIX_BYTES = 8;
 
     private final Map<String, Origin> origins = new HashMap<>();
     private final Map<C, Origin> originOf = new HashMap<>();
@@ -72,7 +69,6 @@ final class Strangers<C> {
     }
 
     static String prefixOf(InetAddress address) {
-        byte[] bytes = address.getAddress();
-        return HexFormat.of().formatHex(Arrays.copyOf(bytes, Math.min(bytes.length, PREFIX_BYTES)));
+        return Address.of(new InetSocketAddress(address, 0)).host().toString();
     }
 }

@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,15 +90,21 @@ final class Speakers implements Guests {
     }
 
     @Override
-    public void onHello(Acceptor.Hello opened) {
+    public void onHello(Acceptor.Hello opened, Consumer<Boolean> onChecked) {
         SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
         long wallMs = env.wallMs();
         checking++;
         env.offload(() -> SpeakerCheck.of(context, hello, wallMs), Bearer.NOBODY, check -> {
             checking--;
             switch (check.judge(catalog, Claims.Access.SPEAKER)) {
-                case Bearer.Refused(Reason reason) -> refuse(opened.session(), reason);
-                case Bearer.Admitted(long room, Claims claims) -> connect(opened.session(), hello, room, claims);
+                case Bearer.Refused(Reason reason) -> {
+                    onChecked.accept(reason != Reason.BAD_TOKEN);
+                    refuse(opened.session(), reason);
+                }
+                case Bearer.Admitted(long room, Claims claims) -> {
+                    onChecked.accept(true);
+                    connect(opened.session(), hello, room, claims);
+                }
             }
         });
     }

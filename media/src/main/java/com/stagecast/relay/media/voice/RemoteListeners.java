@@ -22,6 +22,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of listeners who speak the native protocol. It hands each datagram to its seat. */
@@ -110,9 +111,9 @@ final class RemoteListeners implements Guests {
     }
 
     @Override
-    public void onHello(Acceptor.Hello hello) {
+    public void onHello(Acceptor.Hello hello, Consumer<Boolean> onChecked) {
         Caller caller = hello.caller();
-        Application application = new Application(hello.session(), env.nowNs());
+        Application application = new Application(hello.session(), env.nowNs(), onChecked);
         if (caller == Caller.TOKEN) {
             admission.join(JoinRequest.read(new Reader(hello.body())), hello.offeredNs(), application);
             if (env.nowNs() - hello.offeredNs() > SLOW_HELLO_NS) {
@@ -219,10 +220,12 @@ final class RemoteListeners implements Guests {
     private final class Application implements Admission.Applicant {
         private final Session session;
         private final long helloNs;
+        private final Consumer<Boolean> onChecked;
 
-        Application(Session session, long helloNs) {
+        Application(Session session, long helloNs, Consumer<Boolean> onChecked) {
             this.session = session;
             this.helloNs = helloNs;
+            this.onChecked = onChecked;
         }
 
         /** Session numbers travel in the clear, so a hello must not be able to take over another's. */
@@ -233,6 +236,7 @@ final class RemoteListeners implements Guests {
 
         @Override
         public Seat seatFor(Pass pass) {
+            onChecked.accept(true);
             RemoteSeat seat = new RemoteSeat(RemoteListeners.this, pass, session, helloNs);
             bySession.put(session.id(), seat);
             return seat;
@@ -240,6 +244,7 @@ final class RemoteListeners implements Guests {
 
         @Override
         public void refuse(Reason reason) {
+            onChecked.accept(reason != Reason.BAD_TOKEN);
             sayFarewell(session, reason);
         }
     }

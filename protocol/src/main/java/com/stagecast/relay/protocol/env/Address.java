@@ -46,6 +46,11 @@ public record Address(
         return new Address(high, low, newPort);
     }
 
+    /** What all the addresses of one host have in common. An IPv6 host is given a whole /64, and may use any of it. */
+    public Address host() {
+        return new Address(high, isIpv4() ? low : 0, 0);
+    }
+
     public InetSocketAddress toSocketAddress() {
         byte[] ip = ByteBuffer.allocate(16).putLong(high).putLong(low).array();
         try {

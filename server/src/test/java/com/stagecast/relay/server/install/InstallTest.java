@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
@@ -61,6 +62,15 @@ class InstallTest {
         assertThat(Files.getPosixFilePermissions(dir.keys("cell-2-voice-3").identityFile()))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(Files.readString(dir.jwksFile())).doesNotContain("\"d\"");
+    }
+
+    @Test
+    void theUnitAllowsADescriptorForEveryConnectionAndItsTunnel() throws IOException {
+        InstallFiles.write(ClusterDir.create(folder, plan(2, 1)));
+        String unit = Files.readString(folder.resolve("install/stagecast@.service"));
+
+        int allowed = Integer.parseInt(unit.replaceFirst("(?s).*\nLimitNOFILE=(\\d+).*", "$1"));
+        assertThat(allowed).isGreaterThan((2 * 8 + 2) * HttpServer.MAX_CONNECTIONS);
     }
 
     @Test

@@ -59,8 +59,12 @@ class EdgeRoutesTest {
     private static final String FRAGMENT = "application/trickle-ice-sdpfrag";
     private static final List<String> FOR_LISTENERS = List.of("POST /v1/whep", "GET /v1/listen");
     private static final List<String> FOR_SPEAKERS = List.of("POST /v1/whip", "PUT /v1/rtp/{ssrc}", "GET /v1/speak");
-    private static final List<String> BY_SECRET_NAME =
-            List.of("DELETE /v1/sessions/{name}", "PATCH /v1/sessions/{name}", "GET /v1/follow", "GET /v1/standby");
+    private static final List<String> BY_SECRET_NAME = List.of(
+            "DELETE /v1/sessions/{name}",
+            "DELETE /sessions/{name}",
+            "PATCH /v1/sessions/{name}",
+            "GET /v1/follow",
+            "GET /v1/standby");
 
     /** Fixed answers, and the tunnel, whose far end makes the checks. */
     private static final String OPEN =
@@ -190,6 +194,14 @@ class EdgeRoutesTest {
                         .dropped("socket_no_token")
                         .value())
                 .isOne();
+    }
+
+    @Test
+    void anEncoderThatTakesTheLocationForAWholePathCanHangUp() throws Exception {
+        HttpResponse<String> created = send("POST", "/v1/whip", speakersToken(), "application/sdp", SENDING);
+        String path = "/" + created.headers().firstValue("Location").orElseThrow();
+
+        assertThat(send("DELETE", path, "", FRAGMENT, "").statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -1,0 +1,137 @@
+package com.stagecast.relay.system.hostile;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims.Access;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Doorman;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Dialer;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One host with no token asks for more checks than a voice server can make. */
+class FloodOfHellosTest {
+    private final SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
+    private final SimNode voice = cluster.nodes(Role.VOICE).getFirst();
+    private final Address server = voice.node().addressOf(Role.VOICE);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void othersStillJoinAtOnce(boolean hellosOpen) {
+        cluster.ok(new Write.CreateRoom("final"));
+        voice.process().setWorkNs(600_000);
+        SimProcess flooder = cluster.client();
+        flooder.run(new Flooder(flooder, hellosOpen));
+        cluster.world().runFor(SECOND);
+
+        for (int i = 1; i <= 20; i++) {
+            JoinRequest join = new JoinRequest(cluster.token("fan " + i, "final", Access.LISTENER), new byte[0]);
+            long startNs = cluster.world().nowNs();
+            Rogue fan = new Rogue(cluster, server, Dialer.Greeting.withToken(join.toBytes()), i);
+            cluster.world().runUntil(() -> Answers.lastReply(fan) instanceof Reply.Welcome, SECOND);
+
+            assertThat(cluster.world().nowNs() - startNs).isLessThan(200 * MS);
+        }
+    }
+
+    @Test
+    void theEdgeChecksFewOfItsTokensAndAllOfACrowdsBehindOneAddress() {
+        Doorman doorman = new Doorman(voice.process());
+        List<String> checked = new ArrayList<>();
+        Client nobody = new Client() {
+            @Override
+            public void onOpened(Session session, String answer) {}
+
+            @Override
+            public void onEnded(Reason reason, int retryMs) {}
+        };
+        for (int i = 0; i < 1000; i++) {
+            boolean isStale = i % 3 == 0;
+            doorman.admit(new InetSocketAddress("192.0.2.1", i), nobody, client -> {
+                checked.add("flood");
+                client.onEnded(Reason.BAD_TOKEN, 0);
+            });
+            doorman.admit(new InetSocketAddress("192.0.2.2", i), nobody, client -> {
+                checked.add("crowd");
+                if (isStale) {
+                    client.onEnded(Reason.BAD_TOKEN, 0);
+                } else {
+                    client.onOpened(null, "");
+                }
+            });
+        }
+
+        assertThat(checked).filteredOn("flood"::equals).hasSizeLessThan(64);
+        assertThat(checked).filteredOn("crowd"::equals).hasSize(1000);
+    }
+
+    /** Begins 2,000 handshakes a second, and heeds no advice to wait. */
+    private final class Flooder implements Machine {
+        private final SimProcess process;
+        private final boolean hellosOpen;
+        private final Map<Long, Dialer> dialers = new HashMap<>();
+        private long nextNs;
+
+        Flooder(SimProcess process, boolean hellosOpen) {
+            this.process = process;
+            this.hellosOpen = hellosOpen;
+        }
+
+        @Override
+        public void onDatagram(Address from, Reader datagram) {
+            int type = datagram.u8();
+            long id = datagram.u64();
+            Dialer dialer = dialers.remove(id);
+            if (dialer == null || type != Datagram.OFFER) {
+                return;
+            } else if (hellosOpen) {
+                dialer.onDatagram(type, datagram);
+                dialer.onTick();
+            } else {
+                datagram.u8();
+                Writer hello = new Writer().u8(Datagram.HELLO).u64(id).raw(datagram.raw(16));
+                hello.choice(Caller.TOKEN).bytes(new byte[32]).padTo(200);
+                process.send(server, hello.array(), hello.length());
+            }
+        }
+
+        @Override
+        public long onTick() {
+            if (process.nowNs() >= nextNs) {
+                nextNs = process.nowNs() + 10 * MS;
+                byte[] body = new JoinRequest("nonsense", new byte[0]).toBytes();
+                for (int i = 0; i < 20; i++) {
+                    Dialer dialer = new Dialer(
+                            process, cluster.relay().trust(), server, _ -> true, Dialer.Greeting.withToken(body));
+                    dialers.put(dialer.id(), dialer);
+                    dialer.onTick();
+                }
+            }
+            return nextNs;
+        }
+    }
+}
