@@ -28,6 +28,9 @@ public final class HostPlan {
             throw new IllegalArgumentException("two of the hosts have the same address");
         }
         int apart = hosts.size() >= 5 + 3 * cells ? 5 : hosts.size() >= 3 + 3 * cells ? 3 : 0;
+        if (apart == 0 && cells == 2 && hosts.size() > MIN_HOSTS_PER_CELL * cells) {
+            apart = 1; // Or one of the two cells would hold the registry's majority.
+        }
         Layout layout = new Layout(firstPort, seats);
         List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());
         for (int cell = 0; cell < cells; cell++) {
@@ -36,7 +39,7 @@ public final class HostPlan {
                     .toList();
             addCell(layout, "cell-" + (cell + 1), own);
         }
-        int members = hosts.size() >= 5 ? 5 : hosts.size() >= 3 ? 3 : 1;
+        int members = hosts.size() >= 5 ? 5 : Math.min(hosts.size(), 3);
         addCore(layout, hosts, members, Math.min(hosts.size(), apart == 5 ? 4 : 3));
         return layout.nodes();
     }
@@ -52,9 +55,9 @@ public final class HostPlan {
         }
     }
 
-    /** A group of two would stop with either member, so a cell of two hosts has a directory of one. */
+    /** A directory of two stops with either member, but one of a single member would lose assignments with its disk. */
     private static void addCell(Layout layout, String cell, List<InetAddress> hosts) {
-        int directories = hosts.size() >= 3 ? 3 : 1;
+        int directories = Math.min(hosts.size(), 3);
         for (int i = 0; i < hosts.size(); i++) {
             InetAddress host = hosts.get(i);
             layout.add(cell + "-voice-" + (i + 1), host, cell, Lane.A, false, List.of(Role.VOICE));

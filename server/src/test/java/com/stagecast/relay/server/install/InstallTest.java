@@ -1,44 +1,22 @@
 package com.stagecast.relay.server.install;
 
+import static com.stagecast.relay.server.install.HostPlanTest.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.http.HttpServer;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.config.ClusterFile;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class InstallTest {
     @TempDir
     Path folder;
-
-    @Test
-    void noHostHoldsTwoNodesThatBackEachOtherUp() {
-        for (int cells = 1; cells <= 6; cells++) {
-            for (int hosts = 2 * cells; hosts < 40; hosts++) {
-                List<Node> nodes =
-                        ClusterFile.parse(plan(hosts, cells).toToml()).seeds();
-                for (Role role : Role.values()) {
-                    assertThat(nodes.stream().filter(node -> node.has(role)).map(Node::machine))
-                            .doesNotHaveDuplicates();
-                }
-                assertThat(nodes.stream()
-                                .filter(node -> node.has(Role.REGISTRY))
-                                .count())
-                        .isEqualTo(hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1);
-            }
-        }
-    }
 
     @Test
     void aHostIsSentOnlyItsOwnNodesKeys() throws IOException {
@@ -95,12 +73,5 @@ class InstallTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> one.issueKeys(false))
                 .withMessageContaining("already has keys");
-    }
-
-    private static ClusterFile plan(int hosts, int cells) {
-        List<InetAddress> ips = IntStream.rangeClosed(1, hosts)
-                .mapToObj(i -> InetAddress.ofLiteral("192.0.2." + i))
-                .toList();
-        return ClusterFile.of(HostPlan.deal(ips, cells, 100, 7400));
     }
 }
