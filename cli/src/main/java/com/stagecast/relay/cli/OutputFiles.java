@@ -34,8 +34,12 @@ public final class OutputFiles {
         return file;
     }
 
-    /** Standard output may be a file that the shell has opened for us. */
+    /** Whether it is to be written to, and never replaced. Standard output may be a file that the shell has opened for us. */
+    public static boolean isStream(Path file) {
+        return file.startsWith("/dev/stdout") || (Files.exists(file) && !Files.isRegularFile(file));
+    }
+
     private static boolean holdsData(Path file) throws IOException {
-        return !file.startsWith("/dev/stdout") && Files.isRegularFile(file) && Files.size(file) > 0;
+        return !isStream(file) && Files.exists(file) && Files.size(file) > 0;
     }
 }

@@ -5,17 +5,27 @@ import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Identity;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What a role is started with. The keys may change while it runs, so ask for them at each use.
  *
- * @param seeds the nodes of the cluster file, this one among them
+ * @param file the nodes of the cluster file as it is now
  * @param heapBytes the most that the node's process may use, for all of its roles
  */
-public record NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens, long heapBytes) {
+public record NodeContext(Env env, Node self, Keyring keys, Supplier<List<Node>> file, Tokens tokens, long heapBytes) {
+    /** For a cluster file that does not change. */
+    public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens, long heapBytes) {
+        this(env, self, keys, () -> seeds, tokens, heapBytes);
+    }
+
     /** For a role whose memory has no limit. */
     public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens) {
         this(env, self, keys, seeds, tokens, Long.MAX_VALUE);
+    }
+
+    public List<Node> seeds() {
+        return file.get();
     }
 
     public Identity identity() {

@@ -46,6 +46,7 @@ final class Applier extends BaseStateMachine {
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile @Nullable SingleFileSnapshotInfo latest;
     private volatile LogEntryProto configuration = LogEntryProto.getDefaultInstance();
+    private volatile long historyStart;
     private volatile long snapshotBytes;
     private volatile long snapshotNs = System.nanoTime();
     private volatile boolean snapshotIsUsed;
@@ -93,6 +94,7 @@ final class Applier extends BaseStateMachine {
 
     private synchronized void adopt(SingleFileSnapshotInfo snapshot, Archive archive) {
         if (snapshot.getIndex() > snapshotIndex()) {
+            historyStart = archive.origin().historyStart();
             latest = snapshot;
             snapshotNs = System.nanoTime();
             snapshotBytes = archive.state().length;
@@ -134,7 +136,12 @@ final class Applier extends BaseStateMachine {
         }
         bytesSinceSnapshot.set(0);
         setup.impairment().beforeSnapshot();
-        Archive archive = new Archive(setup.group().name(), configuration.toByteArray(), capture.state(), List.of());
+        Archive archive = new Archive(
+                setup.group().name(),
+                Archive.Origin.ofHistory(historyStart),
+                configuration.toByteArray(),
+                capture.state(),
+                List.of());
         adopt(directory.snapshots().write(capture.last(), archive), archive);
         directory.snapshots().prune();
         // Not awaited: a snapshot that arrives meanwhile empties the queue of disk tasks without finishing them.
@@ -150,6 +157,11 @@ final class Applier extends BaseStateMachine {
     @Override
     public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
         return latest;
+    }
+
+    /** The index at which a restore or a recovery began this member's history, or 0. */
+    long historyStart() {
+        return historyStart;
     }
 
     /** Whether the snapshot holds commands that this group took, and not only what an operator put there. */
@@ -193,7 +205,7 @@ final class Applier extends BaseStateMachine {
     public CompletableFuture<Void> flush(long index) {
         try {
             setup.impairment().beforeSync();
-            directory.syncLogNames();
+            directory.beforeSync(index);
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             onFault.accept(e);

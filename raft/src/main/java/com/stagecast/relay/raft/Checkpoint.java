@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -24,6 +25,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 /** Puts each of Raft's calls to the {@link Gate}. A call that it stops fails as if the member were down. */
 final class Checkpoint {
     private final Gate gate;
+    private final LongSupplier historyStart;
     private final Impairment impairment;
     private final Acknowledgements acknowledgements;
     private final SnapshotIntake intake;
@@ -36,8 +38,14 @@ final class Checkpoint {
     private long electionTerm;
     private long electionStartNs;
 
-    Checkpoint(Gate gate, Impairment impairment, Snapshots snapshots, Consumer<Throwable> onFault) {
+    Checkpoint(
+            Gate gate,
+            LongSupplier historyStart,
+            Impairment impairment,
+            Snapshots snapshots,
+            Consumer<Throwable> onFault) {
         this.gate = gate;
+        this.historyStart = historyStart;
         this.impairment = impairment;
         acknowledgements = new Acknowledgements(onFault);
         intake = new SnapshotIntake(snapshots, acknowledgements, impairment, onFault);
@@ -76,7 +84,7 @@ final class Checkpoint {
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
-        hear(request.getServerRequest());
+        hear(request.getServerRequest(), request.getCandidateLastEntry().getIndex());
         checkVote(request);
         if (!request.getPreVote()) {
             // Ratis answers only once its own campaign has ended, which would wait for a member that is frozen.
@@ -102,7 +110,11 @@ final class Checkpoint {
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request, RaftServer self)
             throws IOException {
         RaftRpcRequestProto call = request.getServerRequest();
-        hear(call);
+        hear(
+                call,
+                request.hasPreviousLog()
+                        ? request.getPreviousLog().getIndex()
+                        : Turnover.startIn(request.getLeaderTerm()));
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
             synchronized (inbound) {
                 return acknowledgements.correct(
@@ -125,7 +137,9 @@ final class Checkpoint {
     }
 
     InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer self) throws IOException {
-        hear(request.getServerRequest());
+        hear(
+                request.getServerRequest(),
+                request.getSnapshotChunk().getTermIndex().getIndex());
         if (request.getLeaderTerm() < gate.minimumTerm()) {
             throw new IOException("the sender no longer leads");
         }
@@ -138,8 +152,12 @@ final class Checkpoint {
         return self.getDivision(self.getGroupIds().iterator().next());
     }
 
-    private void hear(RaftRpcRequestProto call) throws IOException {
+    /** A member of a history that was replaced must not learn this one's term, with which it could depose its leader. */
+    private void hear(RaftRpcRequestProto call, long callersIndex) throws IOException {
         impairment.beforeExchange(call.getRequestorId().toStringUtf8());
+        if (Math.max(0, callersIndex) < historyStart.getAsLong()) {
+            throw new IOException("the caller's records have been replaced");
+        }
         if (!gate.hasFloor()) {
             throw new IOException("this member is waiting for " + gate.waitingFor());
         }

@@ -5,15 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.raft.gate.History;
 import com.stagecast.relay.raft.gate.Memory;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.gate.Standing.Disk;
 import com.stagecast.relay.raft.net.Call;
 import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +30,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -47,6 +52,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.util.LifeCycle;
@@ -69,6 +75,7 @@ final class Engine implements AutoCloseable {
     final CompletableFuture<Throwable> fault = new CompletableFuture<>();
 
     final CensusTaker census;
+    final Turnover turnover;
 
     /** The followers that have all that this leader had a moment ago. */
     volatile Set<String> keepingPace = Set.of();
@@ -98,6 +105,7 @@ final class Engine implements AutoCloseable {
         caller = new Caller(tls);
         census = new CensusTaker(caller, setup.impairment(), setup.seeds());
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
+        turnover = new Turnover(setup, directory, replica, census, this::records);
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(
@@ -118,20 +126,33 @@ final class Engine implements AutoCloseable {
                                 this::stopWaiting,
                                 Call.SET_MEMBERS,
                                 this::setMembers,
+                                Call.RECORDS,
+                                asker -> answerCensus(asker)
+                                        .thenComposeAsync(
+                                                _ -> attempt(() -> CompletableFuture.completedFuture(
+                                                        records().toBytes())),
+                                                Thread::startVirtualThread),
                                 Call.BACKUP,
                                 _ -> backup.get()))));
-        Checkpoint checkpoint = new Checkpoint(gate, setup.impairment(), directory.snapshots(), fault::complete);
+        Checkpoint checkpoint =
+                new Checkpoint(gate, applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.name()))
-                .setGroup(RaftGroup.valueOf(setup.group().id(), peers(setup.seeds())))
+                .setGroup(RaftGroup.valueOf(setup.group().id(), peers(firstMembers())))
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(setup, directory))
                 .setParameters(parameters)
                 .build();
         division = server.getDivision(setup.group().id());
+    }
+
+    /** A member that is alone needs no vote, so no gate could keep it from founding a group. Ratis is then told of none. */
+    private List<Member> firstMembers() {
+        boolean waits = setup.seeds().size() == 1 && directory.isRefilling() && !turnover.mayFound();
+        return waits ? List.of() : setup.seeds();
     }
 
     void start() throws IOException {
@@ -148,19 +169,34 @@ final class Engine implements AutoCloseable {
     }
 
     boolean leads() {
-        return info().isLeader()
-                && applier.readyTerm() == info().getCurrentTerm()
-                && !fault.isDone()
-                && hearsMajority();
+        return isElected() && applier.readyTerm() == info().getCurrentTerm() && !fault.isDone() && hearsMajority();
+    }
+
+    /** Ratis elects a member that is alone, whatever its gate says. */
+    private boolean isElected() {
+        return info().isLeader() && gate.hasFloor();
+    }
+
+    /** Whether this member has caught up and is in touch with a leader, or as the leader with a majority. */
+    boolean isLed() {
+        return !fault.isDone() && gate.isCaughtUp() && leader() != null && hearsMajority();
     }
 
     /** Always true of a follower. Ratis itself does not step down while a leader that is cut off is kept busy. */
     boolean hearsMajority() {
-        List<FollowerInfo> followers = transport.followers();
+        List<FollowerInfo> followers = voters();
         long heard = followers.stream()
                 .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < ALONE_AFTER_MS)
                 .count();
         return 2 * (heard + 1) > followers.size() + 1;
+    }
+
+    /** This leader's followers, but for newcomers that it is still filling. */
+    List<FollowerInfo> voters() {
+        RaftConfiguration members = division.getRaftConf();
+        return transport.followers().stream()
+                .filter(follower -> members.getPeer(follower.getId()) != null)
+                .toList();
     }
 
     @Nullable
@@ -215,11 +251,32 @@ final class Engine implements AutoCloseable {
     Standing standing() throws IOException {
         TermIndex last = orSnapshot(log().getLastEntryTermIndex());
         long term = Math.max(info().getCurrentTerm(), gate.minimumTerm());
-        return new Standing(setup.name(), term, last, disk(last), gate.isCaughtUp(), info().isLeader(), members());
+        boolean caughtUp = gate.isCaughtUp();
+        History history = turnover.history(applier.historyStart());
+        String news = turnover.news().isEmpty() && !caughtUp ? "it waits for " + gate.waitingFor() : turnover.news();
+        return new Standing(
+                setup.name(), term, last, disk(last), caughtUp, isLed(), isElected(), members(), history, news);
+    }
+
+    /** All that this member has, whether or not it knows it to be committed. Its log must be standing still. */
+    private Archive records() throws IOException {
+        SingleFileSnapshotInfo snapshot = applier.getLatestSnapshot();
+        Archive base = snapshot == null ? Archive.empty(setup.group().name()) : Snapshots.read(snapshot);
+        List<byte[]> entries = new ArrayList<>(base.entries());
+        for (long index = snapshot == null ? 0 : snapshot.getIndex() + 1; index < log().getNextIndex(); index++) {
+            LogEntryProto entry = log().get(index);
+            if (entry.hasStateMachineLogEntry()) {
+                entries.add(entry.getStateMachineLogEntry().getLogData().toByteArray());
+            }
+        }
+        return new Archive(base.group(), base.origin(), base.configuration(), base.state(), entries);
     }
 
     List<Member> members() {
         RaftConfiguration members = division.getRaftConf();
+        if (members.getCurrentPeers().isEmpty()) {
+            return setup.seeds();
+        }
         return Stream.concat(members.getCurrentPeers().stream(), members.getPreviousPeers().stream())
                 .map(Member::of)
                 .distinct()
@@ -253,7 +310,7 @@ final class Engine implements AutoCloseable {
         for (long index = last.getIndex(); !used && log().getTermIndex(index) != null; index--) {
             used = log().get(index).hasStateMachineLogEntry();
         }
-        return used ? Disk.USED : Disk.UNUSED;
+        return !used ? Disk.UNUSED : directory.isRefilling() ? Disk.REFILLING : Disk.USED;
     }
 
     private CompletableFuture<byte[]> answerCensus(byte[] asker) {

@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** An operator's calls to a running group, made with the identity of one of its members. */
@@ -29,25 +32,64 @@ public final class GroupAdmin implements AutoCloseable {
     private final Group group;
     private final List<Member> members;
     private final Caller caller;
+    private final byte[] clusterKey;
 
     /** @param members the group according to the cluster file */
     public GroupAdmin(Identity identity, Group group, List<Member> members) {
         GrpcLog.silence();
         this.group = group;
         this.members = members;
+        this.clusterKey = identity.trust().clusterKey();
         this.caller = new Caller(GroupTls.of(identity, group));
     }
 
     /** The standing of each member that answers. */
     public List<Standing> status() {
-        return new CensusTaker(caller, Impairment.NONE, members).ask(members, Call.STANDING, "", STATUS_LIMIT);
+        return ask(members, Call.STANDING);
     }
 
-    /** Makes the cluster file's members the group. Newcomers must be running, and first catch up. */
-    public void setMembers() throws IOException {
+    /** Fails if a member is seen to be at work, even one that the cluster file has dropped. */
+    public void requireStopped() throws IOException {
+        for (Standing member : everyStanding()) {
+            if (member.leads()) {
+                throw new IOException(group.name() + " is running, and " + member.name() + " leads it. A member that "
+                        + "is behind needs only to be started. To replace the records, first stop every member");
+            }
+            if (member.caughtUp()) {
+                throw new IOException(member.name() + " is running. First stop every member of " + group.name());
+            }
+        }
+    }
+
+    /** Makes the cluster file's members the group, and returns when the newcomers have caught up. They must be running. */
+    public void setMembers() throws IOException, InterruptedException {
+        List<Standing> answers = everyStanding();
+        List<Member> current = leaderAmong(answers).members();
+        List<String> answering = answers.stream().map(Standing::name).toList();
+        List<Member> newcomers =
+                members.stream().filter(member -> !current.contains(member)).toList();
+        for (Member newcomer : newcomers) {
+            if (current.stream().anyMatch(member -> member.name().equals(newcomer.name()))) {
+                throw new IOException(newcomer.name() + " has another address in " + group.name()
+                        + ", and a member keeps its address. Give the node a new name as well");
+            }
+            if (!answering.contains(newcomer.name())) {
+                throw new IOException(newcomer.name() + " does not answer. Start it first");
+            }
+        }
+        if (2 * members.stream().map(Member::name).filter(answering::contains).count() <= members.size()) {
+            throw new IOException("too few of the cluster file's members answer to be a majority of " + group.name());
+        }
         callLeader(
+                answers,
                 Call.SET_MEMBERS,
                 new Writer().list(members, (out, member) -> member.write(out)).toBytes());
+        await(
+                () -> ask(newcomers, Call.STANDING).stream()
+                                .filter(Standing::caughtUp)
+                                .count()
+                        == newcomers.size(),
+                "the change is committed, but a newcomer has not caught up");
     }
 
     /** What an operator types for {@link #stopWaiting}. */
@@ -65,6 +107,12 @@ public final class GroupAdmin implements AutoCloseable {
             throw new IOException("no member of " + group.name() + " answers");
         }
         Census census = new Census(answers.getFirst(), answers.subList(1, answers.size()));
+        Optional<String> holder = census.holderOfOrder();
+        if (holder.isPresent()) {
+            throw new IOException(
+                    holder.get() + " has yet to carry out a restore or a recovery, which needs every member "
+                            + "of its cluster file. `stagecast records status` says what it waits for");
+        }
         if (!census.hasWholeMajority()) {
             throw new IOException("the members that answer with their data whole are no majority of " + group.name()
                     + ". Start more of them, or see `stagecast records recover`, which may lose writes");
@@ -72,14 +120,7 @@ public final class GroupAdmin implements AutoCloseable {
         List<Member> answering = members.stream()
                 .filter(member -> !census.silent().contains(member.name()))
                 .toList();
-        CensusTaker taker = new CensusTaker(caller, Impairment.NONE, answering);
-        long startNs = System.nanoTime();
-        while (!isLed(taker.ask(answering, Call.STOP_WAITING, "", STATUS_LIMIT))) {
-            if (System.nanoTime() - startNs > COMMAND_LIMIT.toNanos()) {
-                throw new IOException(group.name() + " still has no leader; its members' logs say what they wait for");
-            }
-            Thread.sleep(ASK_AGAIN);
-        }
+        await(() -> isLed(ask(answering, Call.STOP_WAITING)), group.name() + " still has no leader");
         return census.silent();
     }
 
@@ -89,24 +130,56 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** All that the group had acknowledged when this was called. */
     public Archive backup() throws IOException {
-        return Archive.read(callLeader(Call.BACKUP, new byte[0]));
+        Archive.Origin origin = new Archive.Origin(0, clusterKey, System.currentTimeMillis());
+        Archive taken = Archive.read(callLeader(everyStanding(), Call.BACKUP, new byte[0]));
+        return new Archive(taken.group(), origin, taken.configuration(), taken.state(), taken.entries());
     }
 
-    private byte[] callLeader(Call call, byte[] request) throws IOException {
-        // The leader may be a member that the cluster file has dropped, so the longest log says whom to ask.
-        List<Member> current = status().stream()
-                .max(Comparator.comparing(Standing::last))
-                .orElseThrow(() -> new IOException("no member of " + group.name() + " answers"))
-                .members();
-        Standing leader = new CensusTaker(caller, Impairment.NONE, current)
-                .ask(current, Call.STANDING, "", STATUS_LIMIT).stream()
-                        .filter(Standing::leads)
-                        .max(Comparator.comparingLong(Standing::term))
-                        .orElseThrow(() -> new IOException(group.name() + " has no leader"));
-        Member target = current.stream()
+    private List<Standing> ask(List<Member> whom, Call call) {
+        return new CensusTaker(caller, Impairment.NONE, whom).ask(whom, call, "", STATUS_LIMIT);
+    }
+
+    private static void await(BooleanSupplier done, String otherwise) throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        while (!done.getAsBoolean()) {
+            if (System.nanoTime() - startNs > COMMAND_LIMIT.toNanos()) {
+                throw new IOException(otherwise + "; `stagecast records status` says what the members wait for");
+            }
+            Thread.sleep(ASK_AGAIN);
+        }
+    }
+
+    /** The leader may be a member that the cluster file has dropped, so the longest log says whom else to ask. */
+    private List<Standing> everyStanding() {
+        List<Standing> listed = status();
+        List<Member> dropped = listed.stream().max(Comparator.comparing(Standing::last)).stream()
+                .flatMap(longest -> longest.members().stream())
+                .filter(member -> !members.contains(member))
+                .toList();
+        return Stream.concat(listed.stream(), ask(dropped, Call.STANDING).stream())
+                .toList();
+    }
+
+    private Standing leaderAmong(List<Standing> answers) throws IOException {
+        if (answers.isEmpty()) {
+            throw new IOException("no member of " + group.name() + " answers");
+        }
+        if (answers.stream().allMatch(answer -> answer.disk() == Standing.Disk.EMPTY)) {
+            throw new IOException("none of the members that answer has the records of " + group.name()
+                    + ". Keep an old member in the cluster file until the newcomers have joined");
+        }
+        return answers.stream()
+                .filter(Standing::leads)
+                .max(Comparator.comparingLong(Standing::term))
+                .orElseThrow(() -> new IOException(group.name() + " has no leader"));
+    }
+
+    private byte[] callLeader(List<Standing> answers, Call call, byte[] request) throws IOException {
+        Standing leader = leaderAmong(answers);
+        Member target = leader.members().stream()
                 .filter(member -> member.name().equals(leader.name()))
                 .findAny()
-                .orElseThrow();
+                .orElseThrow(() -> new IOException(leader.name() + " is leaving " + group.name() + "; try again"));
         try {
             return caller.call(target, call, request, COMMAND_LIMIT).join();
         } catch (CompletionException e) {

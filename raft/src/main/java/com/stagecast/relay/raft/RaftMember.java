@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Memory;
+import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.GrpcLog;
@@ -19,6 +20,7 @@ import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Repair;
+import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.raft.store.UnusableDataException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -63,10 +65,12 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     /** The group is the seeds that have this role, and for a directory this cell. */
     public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory) {
-        this(context, role, bind, directory, Impairment.NONE);
+        this(context, role, bind, directory, false, Impairment.NONE);
     }
 
-    public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory, Impairment impairment) {
+    /** @param newcomer whether the node was added to a group that may already have had records, and so founds none */
+    public RaftMember(
+            NodeContext context, Role role, InetAddress bind, Path directory, boolean newcomer, Impairment impairment) {
         this(
                 context.env(),
                 context.keys(),
@@ -74,6 +78,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                         Group.of(context.self(), role),
                         context.self().name(),
                         Group.of(context.self(), role).membersAmong(context.seeds()),
+                        newcomer,
                         new InetSocketAddress(
                                 bind, context.self().addressOf(role).port()),
                         directory,
@@ -106,11 +111,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     /** Whether this member has caught up and knows of a leader. */
     public boolean isReady() {
         Engine engine = running;
-        return engine != null
-                && !engine.fault.isDone()
-                && engine.gate.isCaughtUp()
-                && engine.leader() != null
-                && engine.hearsMajority();
+        return engine != null && engine.isLed();
     }
 
     /** Completes if the member has stopped for a cause that only an operator can remove. */
@@ -127,7 +128,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     Memory memory = live(state, Memory.NONE);
                     while (closing.getCount() > 0) {
                         LOG.info(
-                                "{} reconnects to {} under its new keys",
+                                "{} reconnects to {}",
                                 setup.name(),
                                 setup.group().name());
                         memory = live(state, memory);
@@ -148,7 +149,10 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    /** Returns when this member is closed, or when the keys have changed, which no connection that is open may outlive. */
+    /**
+     * Returns when this member is closed, when it has left a history that is replaced, or when the keys have changed, which no
+     * connection that is open may outlive.
+     */
     private Memory live(Replica state, Memory memory) throws IOException, InterruptedException {
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
@@ -166,7 +170,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
                     throw new IOException(engine.fault.join());
                 }
-                return closing.getCount() > 0 ? engine.retire() : Memory.NONE;
+                if (closing.getCount() == 0) {
+                    return Memory.NONE;
+                }
+                Memory known = engine.retire();
+                return engine.turnover.finish() ? Memory.NONE : known;
             } finally {
                 running = null;
                 setup.counters().get("log_caught_up").set(0);
@@ -181,9 +189,13 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
             LOG.warn("{} of {} found damage: {}", setup.name(), setup.group().name(), finding);
             setup.counters().get("log_damaged_files_total").increment();
         }
-        if (directory.isDamaged() && setup.seeds().size() == 1) {
-            throw new UnusableDataException(setup.path() + " is damaged and has no other member to catch up from: use "
-                    + "`stagecast records restore`, or `stagecast records recover` to go on with what is left");
+        if (contents.last().equals(Standing.NOTHING)) {
+            directory.markRefilling();
+        }
+        if (directory.isDamaged() && setup.seeds().size() == 1 && !new Reseed(directory).isPending()) {
+            throw new UnusableDataException(
+                    setup.path() + " is damaged and has no other member to catch up from: use "
+                            + "`stagecast records restore`, or `stagecast records recover --accept-loss` to go on with what is left");
         }
         return contents;
     }
@@ -209,7 +221,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     private byte[] archive(Replica.Capture capture) {
         try {
-            return new Archive(setup.group().name(), new byte[0], capture.state(), List.of()).toBytes();
+            return new Archive(setup.group().name(), Archive.Origin.UNKNOWN, new byte[0], capture.state(), List.of())
+                    .toBytes();
         } catch (IOException e) {
             throw new CompletionException(e);
         }

@@ -7,12 +7,18 @@ import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Entry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands committed entries from Ratis's threads to the state on its machine's thread. It outlives restarts of the {@link
@@ -21,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Replica {
     /** A machine that falls behind holds Ratis up, rather than filling its own queue of tasks. */
     private static final int MAX_QUEUED = 64;
+
+    private static final long SALVAGE_LIMIT_S = 60;
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     private final Env env;
     private final ReplicatedState state;
@@ -61,12 +70,34 @@ final class Replica {
     void restore(TermIndex at, Archive archive) {
         post(() -> {
             if (at.getIndex() > applied.getIndex()) {
-                byte[] initial = initialState();
-                state.restore(new ByteArrayInputStream(archive.state().length == 0 ? initial : archive.state()));
-                archive.entries().forEach(entry -> Entry.apply(entry, state));
+                load(archive, state);
                 applied = at;
             }
         });
+    }
+
+    private void load(Archive archive, ReplicatedState into) throws IOException {
+        byte[] initial = initialState();
+        into.restore(new ByteArrayInputStream(archive.state().length == 0 ? initial : archive.state()));
+        archive.entries().forEach(entry -> Entry.apply(entry, into));
+    }
+
+    /** See {@link ReplicatedState#salvage}. The records may be what is wrong, so what cannot be replayed is passed over. */
+    List<byte[]> salvage(Archive replaced) throws IOException, InterruptedException {
+        CompletableFuture<List<byte[]>> commands = CompletableFuture.supplyAsync(
+                () -> state.salvage(blank -> {
+                    try {
+                        load(replaced, blank);
+                    } catch (IOException | RuntimeException e) {
+                        LOG.warn("the records that a restore replaces could be read only in part", e);
+                    }
+                }),
+                env::post);
+        try {
+            return commands.get(SALVAGE_LIMIT_S, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("cannot read the records that a restore replaces", e);
+        }
     }
 
     /** Taken before the first change, for an archive that starts from nothing. */

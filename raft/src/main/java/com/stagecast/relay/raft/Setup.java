@@ -14,11 +14,13 @@ import java.util.function.Supplier;
  * All that stays the same across a member's restarts.
  *
  * @param seeds the group according to the cluster file, which counts only until the log lists members
+ * @param newcomer whether this node was added to a group that may already have had records
  */
 record Setup(
         Group group,
         String name,
         List<Member> seeds,
+        boolean newcomer,
         InetSocketAddress bind,
         Path path,
         Counters counters,

@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft;
 
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.raft.gate.Census;
 import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.store.DataDirectory;
 import java.io.IOException;
@@ -43,12 +44,15 @@ final class Upkeep {
         this.directory = directory;
     }
 
-    /** Returns when the engine has a fault, or is no longer wanted. */
+    /** Returns when the engine has a fault, is no longer wanted, or must make way for another history. */
     void run(BooleanSupplier wanted) throws IOException, InterruptedException {
         try {
             catchUp(engine.census, wanted);
         } finally {
             publishAwaited(List.of());
+        }
+        if (!engine.gate.isCaughtUp()) {
+            return;
         }
         Compaction compaction = new Compaction(setup, engine, replica);
         Thread compacting = start("compaction", compaction);
@@ -70,7 +74,7 @@ final class Upkeep {
     private void tend(BooleanSupplier wanted) throws IOException, InterruptedException {
         while (wanted.getAsBoolean() && pause(TICK_MS)) {
             List<FollowerInfo> followers = engine.transport.followers();
-            handOverIfSlow(followers);
+            handOverIfSlow(engine.voters());
             notePace(followers);
             if (++ticks % (REDIAL_AFTER_MS / TICK_MS) == 0) {
                 followers.stream()
@@ -84,14 +88,19 @@ final class Upkeep {
         Duration remindAt = REMIND_EVERY;
         while (!engine.gate.isCaughtUp()) {
             Duration uptime = Duration.ofNanos(System.nanoTime() - startNs);
-            engine.gate.onCensus(census.take(engine.standing()), uptime);
+            Census answers = census.take(engine.standing());
+            engine.gate.onCensus(answers, uptime);
+            if (engine.turnover.onCensus(answers)) {
+                return;
+            }
             publishAwaited(engine.gate.awaited());
             if (uptime.compareTo(remindAt) > 0) {
                 LOG.warn(
                         "{} of {} is waiting for {}{}",
                         setup.name(),
                         setup.group().name(),
-                        engine.gate.waitingFor(),
+                        engine.gate.waitingFor()
+                                + (engine.turnover.news().isEmpty() ? "" : " (" + engine.turnover.news() + ")"),
                         awaited.isEmpty()
                                 ? ""
                                 : ". If that cannot come, run `" + GroupAdmin.stopWaitingCommand(setup.group()) + "`");
@@ -102,7 +111,7 @@ final class Upkeep {
             }
             engine.gate.onSynced(engine.lastSynced());
         }
-        directory.clearDamageMark();
+        directory.clearMarks();
     }
 
     /**

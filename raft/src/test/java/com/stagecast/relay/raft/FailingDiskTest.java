@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.raft.store.Reseed;
 import java.io.IOException;
@@ -120,7 +121,9 @@ class FailingDiskTest {
 
             assertThat(group.start("m0").member.failure().join()).hasMessageContaining("records recover");
             group.stopAll();
-            Reseed.recover(group.disk("m0"), TestMember.GROUP, 1);
+            assertThatThrownBy(() -> Reseed.recover(group.disk("m0"), TestMember.GROUP, false))
+                    .hasMessageContainingAll("is damaged", "--accept-loss");
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, true);
             assertThat(group.startAll().leader().lines()).containsExactly("first", Ledger.RECOVERED);
         }
     }

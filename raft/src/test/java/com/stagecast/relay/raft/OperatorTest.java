@@ -3,22 +3,29 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.raft.net.Call;
+import com.stagecast.relay.raft.net.Caller;
+import com.stagecast.relay.raft.net.GroupTls;
+import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Reseed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OperatorTest {
-    private static final long WALL_MS = 1_800_000_000_000L;
-
     @TempDir
     Path root;
 
     @Test
-    void replacesADeadMemberAndSurvivesADiskFromBeforeTheChange() throws IOException {
+    void replacesADeadMemberAndSurvivesADiskFromBeforeTheChange() throws Exception {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             group.write("first");
             group.stop("m0");
@@ -28,9 +35,8 @@ class OperatorTest {
             group.seeds.set(2, TestGroup.newMember("new"));
             group.start("new");
             group.leader();
-            try (GroupAdmin admin = group.admin()) {
-                admin.setMembers();
-            }
+            TestGroup.await("all to answer", () -> group.status().size() == 3);
+            group.setMembers();
             group.awaitReady();
             group.write("second");
             group.stopAll();
@@ -91,11 +97,11 @@ class OperatorTest {
             Disks.wipe(group.disk("m2"));
             group.names().forEach(group::start);
             assertThat(group.electsSoon()).isFalse();
-            assertThatThrownBy(() -> Reseed.recover(group.disk("m0"), TestMember.GROUP, WALL_MS))
+            assertThatThrownBy(() -> Reseed.recover(group.disk("m0"), TestMember.GROUP, false))
                     .hasMessageContaining("in use");
 
             group.stop("m0");
-            Reseed.recover(group.disk("m0"), TestMember.GROUP, WALL_MS);
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
             assertThat(group.startAll().settledLines()).containsSequence(lines).containsOnlyOnce(Ledger.RECOVERED);
         }
     }
@@ -108,9 +114,199 @@ class OperatorTest {
             group.stopAll();
             group.seeds.set(1, TestGroup.newMember("new1"));
             group.seeds.set(2, TestGroup.newMember("new2"));
-            Reseed.recover(group.disk("m0"), TestMember.GROUP, WALL_MS);
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
 
             assertThat(group.startAll().settledLines()).containsSequence(lines).containsOnlyOnce(Ledger.RECOVERED);
+        }
+    }
+
+    @Test
+    void recoversFromTheLongestLogWhicheverSurvivorIsNamed() throws IOException {
+        try (TestGroup group = new TestGroup(root, 5).startAll()) {
+            group.settledLines();
+            group.stop("m1");
+            group.write("late");
+            List<String> lines = group.settledLines();
+            group.stopAll();
+            for (int i = 2; i < 5; i++) {
+                group.seeds.set(i, TestGroup.newMember("new" + i));
+            }
+            Reseed.recover(group.disk("m1"), TestMember.GROUP, false);
+
+            assertThat(group.startAll().settledLines()).containsSequence(lines).containsOnlyOnce(Ledger.RECOVERED);
+        }
+    }
+
+    @Test
+    void aRestoreThatComesLateReplacesNothingEvenAfterAPowerCut() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.settledLines();
+            Archive backup = admin.backup();
+            group.stopAll();
+            Reseed.restore(group.disk("m0"), TestMember.GROUP, backup);
+            group.start("m1");
+            group.start("m2");
+            TestGroup.await("both to answer", () -> group.status().size() == 2);
+            admin.stopWaiting();
+            group.write("acknowledged");
+            group.stopAll();
+
+            assertThat(group.startAll().settledLines()).contains("acknowledged").doesNotContain(Ledger.RECOVERED);
+            assertThat(group.status().getFirst().news()).contains("NOT carried out");
+        }
+    }
+
+    @Test
+    void aRecoveryBesideARunningMajorityReplacesNothing() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.settledLines();
+            group.stop("m2");
+            group.write("acknowledged");
+            Reseed.recover(group.disk("m2"), TestMember.GROUP, false);
+
+            assertThat(group.startAll().settledLines()).contains("acknowledged").doesNotContain(Ledger.RECOVERED);
+            assertThatThrownBy(admin::requireStopped).hasMessageContaining("is running");
+        }
+    }
+
+    @Test
+    void aRestoreWaitsForEveryMemberAndSaysSo() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            Archive backup = admin.backup();
+            group.write("regretted");
+            group.settledLines();
+            group.stopAll();
+            Reseed.restore(group.disk("m0"), TestMember.GROUP, backup);
+            group.start("m0");
+            group.start("m1");
+            TestGroup.await(
+                    "the wait to show",
+                    () -> group.status().stream().anyMatch(it -> it.news().contains("waits for m2 to start")));
+
+            assertThatThrownBy(admin::stopWaiting).hasMessageContaining("m0 has yet to carry out a restore");
+            assertThat(group.startAll().settledLines()).doesNotContain("regretted");
+        }
+    }
+
+    @Test
+    void ofTwoRestoresOnDifferentMembersTheLaterCounts() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            Archive wrong = admin.backup();
+            group.write("kept");
+            Archive right = admin.backup();
+            group.write("regretted");
+            group.stopAll();
+            Reseed.restore(group.disk("m0"), TestMember.GROUP, wrong);
+            Reseed.restore(group.disk("m2"), TestMember.GROUP, right);
+
+            assertThat(group.startAll().settledLines()).contains("kept").doesNotContain("regretted");
+        }
+    }
+
+    @Test
+    void membersThatWereGivenUpCannotDisturbTheRecoveredGroup() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.settledLines();
+            group.stopAll();
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
+            group.startAll().settledLines();
+
+            try (PlayedLeader old = new PlayedLeader("lost", group.seeds.getFirst(), 7)) {
+                assertThatThrownBy(() -> old.heartbeat(TermIndex.valueOf(7, 30)))
+                        .hasMessageContaining("have been replaced");
+            }
+        }
+    }
+
+    @Test
+    void aNewcomerFoundsNoSecondGroup() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("first");
+            Member old = group.seeds.set(0, TestGroup.newMember("new"));
+            group.isolate("m0");
+            group.start("new");
+            TestGroup.await("it to answer", () -> group.status().size() == 1);
+            assertThat(group.electsSoon()).isFalse();
+            try (GroupAdmin admin = group.admin()) {
+                assertThatThrownBy(admin::setMembers).hasMessageContaining("Keep an old member");
+            }
+
+            group.stop("new");
+            group.reconnect("m0");
+            group.seeds.add(old);
+            group.start("new");
+            TestGroup.await("both to answer", () -> group.status().size() == 2);
+            group.setMembers();
+            group.seeds.remove(old);
+            group.setMembers();
+            group.stop("m0");
+            assertThat(group.settledLines()).contains("first");
+        }
+    }
+
+    @Test
+    void goesOnWritingWhileItWaitsForANewcomerThatIsSilent() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll();
+                Caller caller = new Caller(GroupTls.of(
+                        TestMember.identity(TestMember.CLUSTER_KEY, "operator", TestMember.GROUP), TestMember.GROUP))) {
+            TestMember leader = group.write("first");
+            List<Member> grown = List.of(group.seeds.getFirst(), TestGroup.newMember("new"));
+            byte[] request =
+                    new Writer().list(grown, (out, member) -> member.write(out)).toBytes();
+            CompletableFuture<byte[]> change =
+                    caller.call(grown.getFirst(), Call.SET_MEMBERS, request, Duration.ofSeconds(5));
+
+            while (!change.isDone()) {
+                assertThat(leader.submit("meanwhile").join()).isInstanceOf(Outcome.Applied.class);
+            }
+        }
+    }
+
+    @Test
+    void aMemberThatIsCutOffDoesNotPassForWell() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember cut = group.get("m0");
+            cut.cutFrom = peer -> peer.startsWith("m");
+            TestGroup.await("it to lose its leader", () -> !cut.member.isReady());
+
+            assertThat(group.status().getFirst().led()).isFalse();
+        }
+    }
+
+    @Test
+    void refusesToGiveAMemberAnotherAddress() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.stop("m2");
+            group.write("first");
+            group.seeds.set(2, TestGroup.newMember("m2"));
+            group.start("m2");
+
+            assertThatThrownBy(group::setMembers).hasMessageContaining("m2 has another address");
+        }
+    }
+
+    @Test
+    void doesNotCountADiskThatWasStillBeingFilledAsWhole() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.settledLines();
+            group.stopAll();
+            // It starts empty, gets part of the log, and is stopped before it has caught up.
+            Disks.copy(group.disk("m1").resolve("ratis"), group.disk("part"));
+            Disks.wipe(group.disk("m1"));
+            group.start("m1");
+            TestGroup.await("it to answer", () -> group.status().size() == 1);
+            group.stop("m1");
+            Disks.copy(group.disk("part"), group.disk("m1").resolve("ratis"));
+            group.start("m0");
+            group.start("m1");
+            TestGroup.await("both to answer", () -> group.status().size() == 2);
+
+            assertThatThrownBy(admin::stopWaiting).hasMessageContaining("no majority");
         }
     }
 
@@ -122,13 +318,18 @@ class OperatorTest {
             Archive backup = admin.backup();
             group.write("regretted");
             group.stopAll();
-            Reseed.restore(group.disk("m1"), TestMember.GROUP, backup, WALL_MS);
+            Reseed.restore(group.disk("m1"), TestMember.GROUP, backup);
 
             List<String> lines = group.startAll().settledLines();
             assertThat(lines).containsSubsequence("kept", Ledger.RECOVERED).doesNotContain("regretted");
             group.stopAll();
             assertThat(group.startAll().settledLines()).containsSequence(lines);
             assertThat(group.names()).allMatch(name -> group.get(name).counter("log_damaged_files_total") == 0);
+            for (String name : group.names()) {
+                assertThat(Disks.files(group.disk(name).resolve("set-aside"), "log_.*"))
+                        .as("what %s had", name)
+                        .isNotEmpty();
+            }
         }
     }
 }

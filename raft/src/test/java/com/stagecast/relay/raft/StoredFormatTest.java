@@ -51,7 +51,7 @@ class StoredFormatTest {
     void restoresABackupOfFormat1() throws IOException {
         Disks.wipe(disk);
         Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve("backup")));
-        Reseed.restore(disk, TestMember.GROUP, backup, 1);
+        Reseed.restore(disk, TestMember.GROUP, backup);
 
         try (TestGroup group = new TestGroup(root, 1).startAll()) {
             assertThat(group.leader().lines()).containsSequence(LINES).endsWith(Ledger.RECOVERED);
@@ -63,11 +63,11 @@ class StoredFormatTest {
         Group registry = new Group(Role.REGISTRY, "");
         Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve("backup")));
         assertThatThrownBy(() -> DataDirectory.open(disk, registry)).hasMessageContaining("holds directory/east");
-        assertThatThrownBy(() -> Reseed.restore(root.resolve("new"), registry, backup, 1))
+        assertThatThrownBy(() -> Reseed.restore(root.resolve("new"), registry, backup))
                 .hasMessageContaining("not registry");
 
-        Files.writeString(disk.resolve("format"), Internals.label(2, TestMember.GROUP.name()));
-        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 2");
+        Files.writeString(disk.resolve("format"), Internals.label(3, TestMember.GROUP.name()));
+        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 3");
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.stagecast.relay.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.raft.gate.History;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Member;
 import java.util.List;
@@ -38,6 +39,16 @@ class SuccessionTest {
         List<Member> members = IntStream.range(0, groupSize)
                 .mapToObj(i -> new Member("m" + i, "127.0.0.1:" + (i + 1)))
                 .toList();
-        return new Standing(name, term, TermIndex.valueOf(7, lastIndex), Standing.Disk.USED, true, false, members);
+        return new Standing(
+                name,
+                term,
+                TermIndex.valueOf(7, lastIndex),
+                Standing.Disk.USED,
+                true,
+                true,
+                false,
+                members,
+                History.FIRST,
+                "");
     }
 }

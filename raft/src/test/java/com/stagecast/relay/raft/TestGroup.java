@@ -177,6 +177,12 @@ final class TestGroup implements AutoCloseable {
                 List.copyOf(seeds));
     }
 
+    void setMembers() throws IOException, InterruptedException {
+        try (GroupAdmin admin = admin()) {
+            admin.setMembers();
+        }
+    }
+
     List<Standing> status() {
         try (GroupAdmin admin = admin()) {
             return admin.status();

@@ -31,6 +31,9 @@ final class TestMember implements Impairment, AutoCloseable {
     static final Group GROUP = new Group(Role.DIRECTORY, "east");
     static final SigningKey CLUSTER_KEY = SigningKey.generate(new Random(1));
 
+    /** Starts the names of members that were added to a group which existed. */
+    static final String NEWCOMER = "new";
+
     final String name;
     final RaftMember member;
     final Keyring keys;
@@ -48,7 +51,15 @@ final class TestMember implements Impairment, AutoCloseable {
         this.name = self.name();
         this.cutFrom = cutFrom;
         Setup setup = new Setup(
-                GROUP, name, seeds, NetUtils.createSocketAddr(self.address()), path, env.counters(), this, tuning);
+                GROUP,
+                name,
+                seeds,
+                name.startsWith(NEWCOMER),
+                NetUtils.createSocketAddr(self.address()),
+                path,
+                env.counters(),
+                this,
+                tuning);
         keys = new Keyring(new Provision(identity(CLUSTER_KEY, name, GROUP), new byte[0], new byte[0]));
         member = new RaftMember(env, keys, setup);
         log = env.ask(() -> member.open(ledger));

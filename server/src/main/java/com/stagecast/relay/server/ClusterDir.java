@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.KeyHistory;
+import com.stagecast.relay.server.keys.Newcomers;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.keys.Secrets;
@@ -65,6 +66,9 @@ public record ClusterDir(Path path) {
         }
         if (!Files.exists(authorityFile())) {
             SafeFiles.writePublic(authorityFile(), secrets.authorityCertificate());
+        }
+        if (Files.exists(relayUrlFile())) {
+            Newcomers.mark(file.seeds(), path.resolve("keys"));
         }
         secrets.issue(file.nodes(), this::keys, renewTls);
         SafeFiles.writePublic(

@@ -1,26 +1,25 @@
 package com.stagecast.relay.cli.records;
 
-import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.OutputFiles;
-import com.stagecast.relay.cli.cluster.DirOption;
-import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.GroupAdmin;
 import com.stagecast.relay.raft.gate.Standing;
-import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Durable;
 import com.stagecast.relay.raft.store.Reseed;
-import com.stagecast.relay.server.ClusterDir;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,49 +34,6 @@ public final class RecordsCommand {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    /** Which replica group of which cluster. */
-    static final class Target {
-        @Mixin
-        private final DirOption cluster = new DirOption();
-
-        @Option(names = "--cell", description = "This cell's directory, and not the registry.")
-        private String cell = "";
-
-        Group group() {
-            return new Group(cell.isEmpty() ? Role.REGISTRY : Role.DIRECTORY, cell);
-        }
-
-        List<Node> nodes() throws IOException {
-            List<Node> nodes = cluster.dir().read().seeds().stream()
-                    .filter(node -> group().admits(node.roles(), node.cell()))
-                    .toList();
-            if (nodes.isEmpty()) {
-                throw new IllegalArgumentException("the cluster file has no member of " + group().name());
-            }
-            return nodes;
-        }
-
-        GroupAdmin connect() throws IOException {
-            ClusterDir dir = cluster.dir();
-            for (Node node : nodes()) {
-                if (Files.exists(dir.keys(node.name()).identityFile())) {
-                    return new GroupAdmin(
-                            new Keyring(dir.keys(node.name()).read(node)).identity(),
-                            group(),
-                            group().membersAmong(nodes()));
-                }
-            }
-            throw new Failure(dir.path() + " has the keys of no member of " + group().name());
-        }
-
-        Path data(String node) throws IOException {
-            if (nodes().stream().noneMatch(member -> member.name().equals(node))) {
-                throw new IllegalArgumentException(node + " is not a member of " + group().name());
-            }
-            return cluster.dir().records(node, group().role());
-        }
-    }
-
     @Command(description = "Show where each member stands. Exits with 1 unless all have caught up under a leader.")
     int status(@Mixin Target target) throws IOException {
         try (GroupAdmin admin = target.connect()) {
@@ -89,7 +45,10 @@ public final class RecordsCommand {
                         .findAny()
                         .ifPresentOrElse(this::print, () -> out().printf("%-20s no answer%n", node.name()));
             }
-            boolean allCaughtUp = answers.stream().filter(Standing::caughtUp).count()
+            answers.stream()
+                    .filter(answer -> !answer.news().isEmpty())
+                    .forEach(answer -> err().println(answer.name() + ": " + answer.news()));
+            boolean allCaughtUp = answers.stream().filter(Standing::led).count()
                     == target.nodes().size();
             return allCaughtUp && answers.stream().anyMatch(Standing::leads) ? 0 : 1;
         }
@@ -99,15 +58,22 @@ public final class RecordsCommand {
         out().printf(
                         ROW,
                         member.name(),
-                        member.leads() ? "leader" : member.caughtUp() ? "caught up" : "waiting",
+                        state(member),
                         member.disk().name().toLowerCase(Locale.ROOT),
                         member.term(),
                         member.last().getTerm() + ":" + member.last().getIndex(),
                         member.members().stream().map(Member::name).sorted().collect(Collectors.joining(",")));
     }
 
+    private static String state(Standing member) {
+        if (!member.led()) {
+            return member.caughtUp() ? "no leader" : "waiting";
+        }
+        return member.leads() ? "leader" : "caught up";
+    }
+
     @Command(name = "set-members", description = "Make the cluster file's members the group. Start newcomers first.")
-    void setMembers(@Mixin Target target) throws IOException {
+    void setMembers(@Mixin Target target) throws IOException, InterruptedException {
         try (GroupAdmin admin = target.connect()) {
             admin.setMembers();
         }
@@ -136,12 +102,19 @@ public final class RecordsCommand {
             @Parameters(paramLabel = "FILE") Path file)
             throws IOException {
         OutputFiles.requireFree(file, overwrite);
+        byte[] backup;
         try (GroupAdmin admin = target.connect()) {
-            byte[] backup = admin.backup().toBytes();
-            OutputFiles.requireFree(file, overwrite);
-            Durable.write(file, backup);
+            backup = admin.backup().toBytes();
         }
-        out().println("Saved " + target.group().name() + " in " + file + " (" + Files.size(file) + " bytes).");
+        OutputFiles.requireFree(file, overwrite);
+        String done = target.group().name() + " in " + file + " (" + backup.length + " bytes).";
+        if (OutputFiles.isStream(file)) {
+            Files.write(file, backup, StandardOpenOption.APPEND);
+            err().println("Saved " + done);
+        } else {
+            Durable.writeForUser(file, backup);
+            out().println("Saved " + done);
+        }
     }
 
     @Command(description = "Put a group back to a backup, losing all that came after. Stop every member first.")
@@ -153,35 +126,67 @@ public final class RecordsCommand {
                             paramLabel = "NAME",
                             description = "Any one member on this host.")
                     String node,
-            @Parameters(paramLabel = "FILE") Path file)
+            @Option(names = "--other-keys", description = "Take a backup that was made under another cluster key.")
+                    boolean otherKeys,
+            @Option(names = "--empty", description = "In place of FILE: begin again with no records.") boolean empty,
+            @Parameters(paramLabel = "FILE", arity = "0..1") @Nullable Path file)
             throws IOException {
+        if (empty == (file != null)) {
+            throw new IllegalArgumentException("name a backup, or else give --empty");
+        }
+        Archive backup = file == null ? Archive.empty(target.group().name()) : read(file);
+        Archive.Origin origin = backup.origin();
+        if (origin.clusterKey().length > 0 && !otherKeys && !target.isOwn(origin.clusterKey())) {
+            throw new IllegalArgumentException(
+                    file + " was made by another cluster, or by this one under a key that it "
+                            + "no longer has. If it is the backup that you want, add --other-keys");
+        }
+        target.change(node, records -> Reseed.restore(records, target.group(), backup));
+        if (empty) {
+            ordered(target, node, "begin again with no records.");
+        } else if (origin.takenMs() == 0) {
+            ordered(
+                    target,
+                    node,
+                    "go back to " + file + ", and lose all that came after. "
+                            + "An older build made that backup, which does not say when, or of which cluster.");
+        } else {
+            Instant taken = Instant.ofEpochMilli(origin.takenMs()).truncatedTo(ChronoUnit.SECONDS);
+            ordered(target, node, "go back to " + taken + ", and lose all that came after.");
+        }
+    }
+
+    private static Archive read(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        Archive backup;
         try {
-            backup = Archive.read(bytes);
+            return Archive.read(bytes);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot restore " + file + ": " + e.getMessage(), e);
         }
-        reseeded(target, node, Reseed.restore(target.data(node), target.group(), backup, System.currentTimeMillis()));
     }
 
-    @Command(description = "Go on from one survivor, losing what only the others had. Stop every member first.")
+    @Command(description = "Go on from the survivors, losing what only the others had. Stop every member first.")
     void recover(
             @Mixin Target target,
             @Option(
                             names = "--node",
                             required = true,
                             paramLabel = "NAME",
-                            description = "The survivor with the highest last entry, on this host.")
-                    String node)
+                            description = "Any one survivor on this host.")
+                    String node,
+            @Option(names = "--accept-loss", description = "Go on although that survivor's own log is not whole.")
+                    boolean acceptLoss)
             throws IOException {
-        reseeded(target, node, Reseed.recover(target.data(node), target.group(), System.currentTimeMillis()));
+        target.change(node, records -> Reseed.recover(records, target.group(), acceptLoss));
+        ordered(target, node, "go on from the longest log among them, and lose what only the others had.");
     }
 
-    private void reseeded(Target target, String node, Path former) {
-        out().println(node + " now holds the records of " + target.group().name() + ". What it had is in " + former
-                + ".");
-        out().println("Start every member that the cluster file lists, and the others will copy them.");
+    private void ordered(Target target, String node, String outcome) {
+        out().println("Start every member that the cluster file lists. Once all have answered " + node + ", "
+                + target.group().name() + " will " + outcome);
+        out().println(
+                        "Each member keeps what it had in its set-aside. Nothing is replaced if the group goes on without "
+                                + node + " first.");
         if (target.group().role() == Role.REGISTRY) {
             out().println("Every room's floor will then be free. Give each back with 'stagecast floor grant'.");
         }
@@ -189,5 +194,9 @@ public final class RecordsCommand {
 
     private PrintWriter out() {
         return spec.commandLine().getOut();
+    }
+
+    private PrintWriter err() {
+        return spec.commandLine().getErr();
     }
 }

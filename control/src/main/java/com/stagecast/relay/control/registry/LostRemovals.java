@@ -3,24 +3,35 @@ package com.stagecast.relay.control.registry;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
-import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
-/** Takes back, from the nodes that kept running, the removals of participants that a restore or a recovery lost. */
+/**
+ * Takes back, from the nodes that kept running, the removals of participants that a restore or a recovery lost. A broker's
+ * word is enough. One cell's is not where there are others, since it could shut people out of them.
+ */
 final class LostRemovals {
-    /** At any other time, a cell that was believed could shut people out of the other cells. */
+    /** At any other time no cell has a reason to report. */
     private static final long CELLS_BELIEVED_NS = 600 * Timing.SECOND;
+
+    /** More than a cell reports at a time. It goes on to the rest as these are published. */
+    private static final int MAX_UNCONFIRMED_OF_CELL = 1 << 12;
 
     private final Env env;
     private final Catalog catalog;
-    private final Proposer proposer;
+    private final Consumer<Command> proposer;
+    private final Map<String, Set<RemovedParticipant>> unconfirmedByCell = new HashMap<>();
     private long cellsBelievedUntilNs = Long.MIN_VALUE;
 
-    LostRemovals(Env env, Catalog catalog, Proposer proposer) {
+    LostRemovals(Env env, Catalog catalog, Consumer<Command> proposer) {
         this.env = env;
         this.catalog = catalog;
         this.proposer = proposer;
@@ -30,12 +41,31 @@ final class LostRemovals {
         cellsBelievedUntilNs = env.nowNs() + CELLS_BELIEVED_NS;
     }
 
-    void onReport(Link from, RemovedParticipant removed) {
-        boolean believed = from.role() == Role.BROKER || env.nowNs() < cellsBelievedUntilNs;
-        if (!believed || removed.participant().getBytes(StandardCharsets.UTF_8).length > Names.MAX_BYTES) {
-            env.counters().dropped("unbelieved_removal").increment();
-        } else if (catalog.lacks(removed)) {
-            proposer.propose(new Command.Reinstate(removed));
+    void onReport(Role from, String cell, RemovedParticipant removed) {
+        if (!catalog.lacks(removed)) {
+            return;
         }
+        if (removed.participant().getBytes(StandardCharsets.UTF_8).length <= Names.MAX_BYTES
+                && (from == Role.BROKER || isConfirmed(cell, removed))) {
+            proposer.accept(new Command.Reinstate(removed));
+        } else {
+            env.counters().dropped("unbelieved_removal").increment();
+        }
+    }
+
+    private boolean isConfirmed(String cell, RemovedParticipant removed) {
+        if (env.nowNs() >= cellsBelievedUntilNs) {
+            unconfirmedByCell.clear();
+            return false;
+        }
+        Set<RemovedParticipant> own = unconfirmedByCell.computeIfAbsent(cell, _ -> new HashSet<>());
+        if (own.size() == MAX_UNCONFIRMED_OF_CELL) {
+            own.clear(); // whatever is still lacking is reported again
+        }
+        own.add(removed);
+        return catalog.cells().stream().allMatch(only -> only.name().equals(cell))
+                || unconfirmedByCell.entrySet().stream()
+                        .anyMatch(other ->
+                                !other.getKey().equals(cell) && other.getValue().contains(removed));
     }
 }

@@ -29,12 +29,16 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One member of the registry, which records rooms, grants, broker slots and cells. Every member serves requests and
  * the catalog. The leader also grants leases, runs barriers and replaces brokers. No audio passes through it.
  */
 public final class Registry implements Machine, Operations {
+    /** A gauge: 1 while this member leads a registry that has lost all its records, beside nodes that had them. */
+    public static final String AWAITS_RESTORE_GAUGE = "registry_awaits_restore";
+
     private final Env env;
     private final Mesh mesh;
     private final RegistryState state;
@@ -62,7 +66,7 @@ public final class Registry implements Machine, Operations {
     public Registry(NodeContext context, ReplicatedLog.Opener opener) {
         env = context.env();
         mesh = new Mesh(context, Role.REGISTRY);
-        state = new RegistryState(mesh.catalog(), mesh.feed(), new Observer());
+        state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
         proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
         leases = new Leases(env, mesh.catalog(), proposer);
@@ -70,7 +74,7 @@ public final class Registry implements Machine, Operations {
         brokers = new BrokerWatch(env, mesh);
         barrier = new Barrier(env, mesh, state, voters, brokers, proposer);
         warden = new Warden(mesh.catalog(), brokers, voters, proposer);
-        lostRemovals = new LostRemovals(env, mesh.catalog(), proposer);
+        lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
         calls = new Calls(env, state, voters, barrier, survey, this::offer);
@@ -92,7 +96,7 @@ public final class Registry implements Machine, Operations {
                 List.of(Duty.toEachCell(Role.DIRECTORY), Duty.toEachNode(Role.REGISTRY), Duty.toEachNode(Role.BROKER)));
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
-        mesh.feed().onKeptRemoval(lostRemovals::onReport);
+        mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.PROPOSAL, this::onProposal);
     }
@@ -133,6 +137,11 @@ public final class Registry implements Machine, Operations {
     @Override
     public long onTick() {
         long now = env.nowNs();
+        boolean awaitsRestore = awaitsRestore();
+        env.counters().get(AWAITS_RESTORE_GAUGE).set(awaitsRestore ? 1 : 0);
+        if (awaitsRestore) {
+            return Math.min(mesh.onTick(), calls.onTick(now));
+        }
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         next = Math.min(next, enrolment.onTick(now, leading));
@@ -144,6 +153,15 @@ public final class Registry implements Machine, Operations {
         }
         next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
         return Math.min(next, proposer.onTick(now));
+    }
+
+    /** Whether there are no records here, and a running node has a catalog. A first one would then begin a second history. */
+    private boolean awaitsRestore() {
+        return catalog().version() == 0
+                && log.isLeader()
+                && Stream.of(Role.BROKER, Role.DIRECTORY)
+                        .flatMap(role -> mesh.links(role).stream())
+                        .anyMatch(link -> link.catalogVersion() > 0);
     }
 
     private long tend(long now) {

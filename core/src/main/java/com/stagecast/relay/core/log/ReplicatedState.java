@@ -57,6 +57,21 @@ public interface ReplicatedState {
      */
     default void onRecovered(long wallMs) {}
 
+    /**
+     * A restore is about to replace some records. Returns commands that carry over what of them must outlive it. This state
+     * stays as it is.
+     *
+     * @param replaced loads those records into a blank state of this kind
+     */
+    default List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
+        return List.of();
+    }
+
+    /** As {@link #onRecovered}, in a log of the second release. */
+    default void onRecoveredBySecondRelease(long wallMs) {
+        onRecovered(wallMs);
+    }
+
     /** The same in a log of the first release, whose later entries count on what that release did. */
     default void onRecoveredByFirstRelease(long wallMs) {
         onRecovered(wallMs);

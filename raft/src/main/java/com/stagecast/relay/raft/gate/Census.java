@@ -4,6 +4,7 @@ import com.stagecast.relay.raft.gate.Standing.Disk;
 import com.stagecast.relay.raft.net.Member;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -14,7 +15,29 @@ public record Census(Standing self, List<Standing> others) {
         return longest().members();
     }
 
-    long term() {
+    public Optional<Standing> of(String name) {
+        return all().filter(standing -> standing.name().equals(name)).findFirst();
+    }
+
+    /** A member that has yet to carry out a restore or a recovery. */
+    public Optional<String> holderOfOrder() {
+        return all().filter(standing -> standing.history().pending() != null)
+                .map(Standing::name)
+                .findFirst();
+    }
+
+    /** Whether this member holds records of a history that has been replaced. */
+    boolean isReplaced() {
+        return others.stream().anyMatch(other -> other.replaces(self));
+    }
+
+    /** Whether nobody has records, although all were added to a group that had some. */
+    boolean lacksFounder() {
+        return last().equals(Standing.NOTHING)
+                && inGroup().noneMatch(standing -> standing.history().mayFound());
+    }
+
+    public long term() {
         return all().mapToLong(Standing::term).max().orElseThrow();
     }
 
@@ -25,7 +48,7 @@ public record Census(Standing self, List<Standing> others) {
     public List<String> silent() {
         return members().stream()
                 .map(Member::name)
-                .filter(name -> all().noneMatch(standing -> standing.name().equals(name)))
+                .filter(name -> of(name).isEmpty())
                 .toList();
     }
 
@@ -52,7 +75,7 @@ public record Census(Standing self, List<Standing> others) {
                 .filter(standing -> standing.disk() == Disk.EMPTY || standing.disk() == Disk.DAMAGED)
                 .count();
         return isMajority(lost)
-                && inGroup().anyMatch(standing -> standing.disk() == Disk.USED || standing.disk() == Disk.DAMAGED);
+                && inGroup().anyMatch(standing -> standing.disk() != Disk.EMPTY && standing.disk() != Disk.UNUSED);
     }
 
     boolean isMember(String name) {
@@ -63,7 +86,7 @@ public record Census(Standing self, List<Standing> others) {
         return count > members().size() / 2;
     }
 
-    private Standing longest() {
+    public Standing longest() {
         return all().max(Comparator.comparing(Standing::last)).orElseThrow();
     }
 

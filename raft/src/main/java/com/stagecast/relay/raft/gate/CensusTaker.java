@@ -9,8 +9,10 @@ import com.stagecast.relay.raft.net.Member;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,32 +23,41 @@ public final class CensusTaker {
 
     private final Caller caller;
     private final Impairment impairment;
-    private List<Member> lastHeardOf;
+    private final List<Member> seeds;
+    private List<Member> lastHeardOf = List.of();
 
     /** @param seeds the group according to the cluster file */
     public CensusTaker(Caller caller, Impairment impairment, List<Member> seeds) {
         this.caller = caller;
         this.impairment = impairment;
-        this.lastHeardOf = seeds;
+        this.seeds = seeds;
     }
 
     /** Blocks until each member that this one knows of has answered, or has had its time. */
     public Census take(Standing self) {
-        Set<Member> targets = new LinkedHashSet<>(self.members());
-        targets.addAll(lastHeardOf);
-        targets.removeIf(member -> member.name().equals(self.name()));
-        Census census = new Census(self, ask(targets, Call.STANDING, self.name(), PATIENCE));
+        Census census = new Census(self, ask(targets(self), Call.STANDING, self.name(), PATIENCE));
         if (!census.others().isEmpty()) {
             lastHeardOf = census.members();
         }
         return census;
     }
 
+    /** The others that a member knows of. One that has moved is there with each of its addresses. */
+    public Set<Member> targets(Standing self) {
+        Set<Member> targets = new LinkedHashSet<>(seeds);
+        targets.addAll(self.members());
+        targets.addAll(lastHeardOf);
+        targets.removeIf(member -> member.name().equals(self.name()));
+        return targets;
+    }
+
     /** The answers that come in time, each from the member that was meant. */
     public List<Standing> ask(Collection<Member> members, Call call, String asker, Duration limit) {
         List<CompletableFuture<Optional<Standing>>> answers =
                 members.stream().map(member -> ask(member, call, asker, limit)).toList();
-        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+        Map<String, Standing> byName = new LinkedHashMap<>();
+        answers.forEach(answer -> answer.join().ifPresent(it -> byName.putIfAbsent(it.name(), it)));
+        return List.copyOf(byName.values());
     }
 
     private CompletableFuture<Optional<Standing>> ask(Member member, Call call, String asker, Duration limit) {

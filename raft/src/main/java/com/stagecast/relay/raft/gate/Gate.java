@@ -2,6 +2,7 @@ package com.stagecast.relay.raft.gate;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,15 @@ public final class Gate {
 
     /** Takes a census that began when the member had been up for {@code uptime}. */
     public void onCensus(Census census, Duration uptime) {
+        Optional<String> holder = census.holderOfOrder();
+        if (holder.isPresent() || census.isReplaced()) {
+            floor = null;
+            previous = null;
+            awaited = List.of();
+            waitingFor = holder.map(name -> name + " to carry out a restore or a recovery")
+                    .orElse("a cluster file that lists the group's members, since its records have been replaced");
+            return;
+        }
         boolean majority = census.hasLedMajority() || (vouched && census.hasWholeMajority());
         boolean enough = census.silent().isEmpty() || (majority && uptime.compareTo(VOTE_LIFE) > 0);
         awaited = !enough && !majority && census.hasWholeMajority() ? census.silent() : List.of();
@@ -64,11 +74,14 @@ public final class Gate {
         boolean lost = second.hasLostMajority();
         long term = Math.max(minimumTerm(), Math.max(first.term(), second.term()));
         TermIndex entry = first.last().compareTo(second.last()) > 0 ? first.last() : second.last();
-        floor = new Floor(term, entry, member && !lost);
+        floor = new Floor(term, entry, member && !lost && !second.lacksFounder());
         if (!member) {
             waitingFor = "`stagecast records set-members` to make it a member";
         } else if (lost) {
             waitingFor = "`stagecast records recover`, because most members have lost their data";
+        } else if (second.lacksFounder()) {
+            waitingFor =
+                    "a member that has the records. List one in the cluster file too, or use `stagecast records restore`";
         } else {
             waitingFor = "a leader to send it the log";
         }

@@ -10,10 +10,21 @@ import org.apache.ratis.server.protocol.TermIndex;
  * What a member says of itself to a peer that has just started, or to an operator.
  *
  * @param last the last entry of its log, synced or not
+ * @param led whether it has caught up and is in touch with a leader, or as the leader with a majority
  * @param members the group as its log has it; during a change, the old members and the new
+ * @param news for an operator: what it waits for, or what became of an order. It may be empty
  */
 public record Standing(
-        String name, long term, TermIndex last, Disk disk, boolean caughtUp, boolean leads, List<Member> members) {
+        String name,
+        long term,
+        TermIndex last,
+        Disk disk,
+        boolean caughtUp,
+        boolean led,
+        boolean leads,
+        List<Member> members,
+        History history,
+        String news) {
     /** The last entry of an empty log. */
     public static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
@@ -24,13 +35,23 @@ public record Standing(
         DAMAGED,
         /** It is new or restored, and its group has taken no command since. */
         UNUSED,
-        USED
+        USED,
+        /** It was empty when the member started, which has not caught up since. */
+        REFILLING
+    }
+
+    /** Whether the other's records are of a history that this member's has replaced, or is about to. */
+    public boolean replaces(Standing other) {
+        History.Pending pending = history.pending();
+        boolean stands = pending == null || !pending.drafted() || !pending.isOvertakenBy(other);
+        return stands && other.disk != Disk.EMPTY && history.start() > Math.max(0, other.last.getIndex());
     }
 
     public byte[] toBytes() {
         Writer out = new Writer().text(name).u64(term).u64(last.getTerm()).u64(last.getIndex());
-        out.choice(disk).bool(caughtUp).bool(leads).list(members, (to, member) -> member.write(to));
-        return out.toBytes();
+        out.choice(disk).bool(caughtUp).bool(led).bool(leads).list(members, (to, member) -> member.write(to));
+        history.write(out);
+        return out.text(news).toBytes();
     }
 
     public static Standing read(byte[] bytes) {
@@ -42,6 +63,9 @@ public record Standing(
                 in.choice(Disk.values()),
                 in.bool(),
                 in.bool(),
-                in.list(Member::read));
+                in.bool(),
+                in.list(Member::read),
+                History.read(in),
+                in.text());
     }
 }

@@ -28,10 +28,13 @@ public enum Call {
     STOP_WAITING,
     /** From a list of members to nothing, once they are the group. The leader alone answers. */
     SET_MEMBERS,
+    /** From the caller's name to an archive of all that the member has, whether or not it knows it to be committed. */
+    RECORDS,
     /** From nothing to an archive of all that was acknowledged before the call. The leader alone answers. */
     BACKUP;
 
-    private static final String SERVICE = "stagecast.Member";
+    /** It ends in the version that nodes speak, so that members of two versions never pass each other's census. */
+    private static final String SERVICE = "stagecast.Member3";
 
     public static ServerServiceDefinition serve(Map<Call, Function<byte[], CompletableFuture<byte[]>>> handlers) {
         ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(SERVICE);

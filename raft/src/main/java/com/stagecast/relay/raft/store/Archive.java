@@ -15,13 +15,34 @@ import java.util.zip.CRC32C;
  * @param state what the replicated state wrote; empty for the state that a new group has
  * @param entries to be applied after it, as {@link Entry} encodes them; only a restore or a recovery leaves any
  */
-public record Archive(String group, byte[] configuration, byte[] state, List<byte[]> entries) {
+public record Archive(String group, Origin origin, byte[] configuration, byte[] state, List<byte[]> entries) {
     private static final long MAGIC = 0x5354_4147_4543_5354L; // "STAGECST"
+
+    /**
+     * Whose it is. Format 1 did not say.
+     *
+     * @param historyStart of a snapshot: the index at which a restore or a recovery began its history, or 0
+     * @param clusterKey of a backup: the public key that its cluster had
+     * @param takenMs of a backup: the Unix time at which it was begun
+     */
+    public record Origin(long historyStart, byte[] clusterKey, long takenMs) {
+        public static final Origin UNKNOWN = ofHistory(0);
+
+        public static Origin ofHistory(long start) {
+            return new Origin(start, new byte[0], 0);
+        }
+    }
+
+    /** That of a group which has taken no command. */
+    public static Archive empty(String group) {
+        return new Archive(group, Origin.UNKNOWN, new byte[0], new byte[0], List.of());
+    }
 
     /** The state may be a large part of the heap, so it is copied only once. */
     public byte[] toBytes() {
         Writer head = new Writer().u64(MAGIC).u16(DataDirectory.FORMAT);
-        head.text(group).bytes(configuration).varint(state.length);
+        head.text(group).u64(origin.historyStart).bytes(origin.clusterKey).u64(origin.takenMs);
+        head.bytes(configuration).varint(state.length);
         Writer tail = new Writer().list(entries, Writer::bytes);
         ByteBuffer out = ByteBuffer.allocate(head.length() + state.length + tail.length() + Long.BYTES);
         out.put(head.array(), 0, head.length()).put(state).put(tail.array(), 0, tail.length());
@@ -39,14 +60,17 @@ public record Archive(String group, byte[] configuration, byte[] state, List<byt
             if (trailer.u64() != checksum(bytes, bytes.length - Long.BYTES)) {
                 throw new IOException("its checksum is wrong, so it is damaged or cut short");
             }
-            DataDirectory.requireKnownFormat(in.u16());
-            return new Archive(in.text(), in.bytes(), in.bytes(), in.list(Reader::bytes));
+            int format = in.u16();
+            DataDirectory.requireKnownFormat(format);
+            String group = in.text();
+            Origin origin = format == 1 ? Origin.UNKNOWN : new Origin(in.u64(), in.bytes(), in.u64());
+            return new Archive(group, origin, in.bytes(), in.bytes(), in.list(Reader::bytes));
         } catch (MalformedException e) {
             throw new IOException("it is cut short", e);
         }
     }
 
-    private static long checksum(byte[] bytes, int length) {
+    static long checksum(byte[] bytes, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, 0, length);
         return crc.getValue();

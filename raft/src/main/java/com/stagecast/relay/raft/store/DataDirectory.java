@@ -16,8 +16,8 @@ import java.util.zip.CRC32C;
 
 /** One member's files, which it holds locked while this is open. docs/storage.md describes them. */
 public final class DataDirectory implements AutoCloseable {
-    /** The version of the layout, of Ratis's files and of ours. */
-    public static final int FORMAT = 1;
+    /** The version of the layout, of Ratis's files, of ours and of the states in them. Every earlier one is read too. */
+    public static final int FORMAT = 2;
 
     public static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -26,12 +26,14 @@ public final class DataDirectory implements AutoCloseable {
     private final Path root;
     private final Group group;
     private final FileChannel lock;
+    private final SyncNote syncNote;
     private String[] syncedNames = {};
 
     private DataDirectory(Path root, Group group, FileChannel lock) {
         this.root = root;
         this.group = group;
         this.lock = lock;
+        syncNote = new SyncNote(groupFolder().resolve("synced"));
     }
 
     /** Creates the directory if need be. Refuses one that is in use, of another group or in an unknown format. */
@@ -44,6 +46,7 @@ public final class DataDirectory implements AutoCloseable {
             directory.takeLock();
             directory.checkLabel();
             Durable.createDirectories(directory.log());
+            directory.syncNote.load();
             return directory;
         } catch (IOException e) {
             lock.close();
@@ -65,13 +68,16 @@ public final class DataDirectory implements AutoCloseable {
         Path file = root.resolve("format");
         String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
         Matcher found = LABEL.matcher(text);
-        if (!found.matches() || !text.equals(label(Integer.parseInt(found.group(1)), found.group(2)))) {
-            Durable.write(file, label(FORMAT, group.name()).getBytes(UTF_8));
-            return;
+        if (found.matches() && text.equals(label(Integer.parseInt(found.group(1)), found.group(2)))) {
+            requireKnownFormat(Integer.parseInt(found.group(1)));
+            if (!found.group(2).equals(group.name())) {
+                throw new UnusableDataException(root + " holds " + found.group(2) + ", not " + group.name());
+            }
         }
-        requireKnownFormat(Integer.parseInt(found.group(1)));
-        if (!found.group(2).equals(group.name())) {
-            throw new UnusableDataException(root + " holds " + found.group(2) + ", not " + group.name());
+        // Before anything is written that an older build would misread.
+        String own = label(FORMAT, group.name());
+        if (!text.equals(own)) {
+            Durable.write(file, own.getBytes(UTF_8));
         }
     }
 
@@ -83,9 +89,9 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     static void requireKnownFormat(int format) throws UnusableDataException {
-        if (format != FORMAT) {
+        if (format < 1 || format > FORMAT) {
             throw new UnusableDataException(
-                    "the records are in format " + format + ", and this build reads only format " + FORMAT);
+                    "the records are in format " + format + ", and this build reads none after format " + FORMAT);
         }
     }
 
@@ -107,12 +113,36 @@ public final class DataDirectory implements AutoCloseable {
         return Files.exists(damageMark());
     }
 
-    public void clearDamageMark() throws IOException {
-        Files.deleteIfExists(damageMark());
+    /** Whether the member started empty, and has not caught up since. */
+    public boolean isRefilling() {
+        return Files.exists(refillMark());
     }
 
-    /** Makes new and renamed log files durable, which Ratis leaves to chance. For the thread that writes the log. */
-    public void syncLogNames() throws IOException {
+    public void markRefilling() throws IOException {
+        Durable.write(refillMark(), new byte[0]);
+    }
+
+    /** The member is no longer damaged or refilling. */
+    public void clearMarks() throws IOException {
+        Durable.delete(damageMark());
+        Durable.delete(refillMark());
+    }
+
+    public boolean hasSetAnythingAside() {
+        return Files.exists(aside());
+    }
+
+    /** When the log was last written, in Unix time; 0 if that is not known. */
+    public long writtenMs() {
+        return syncNote.writtenMs();
+    }
+
+    /**
+     * For the thread that writes the log, before it syncs the entries up to this one. It makes new and renamed log files
+     * durable, which Ratis leaves to chance.
+     */
+    public void beforeSync(long index) throws IOException {
+        syncNote.beforeSync(index);
         String[] names = log().toFile().list();
         if (names == null || !Arrays.equals(names, syncedNames)) {
             Durable.sync(log());
@@ -122,6 +152,21 @@ public final class DataDirectory implements AutoCloseable {
 
     void markDamaged() throws IOException {
         Durable.write(damageMark(), new byte[0]);
+    }
+
+    /** Moves a file or a folder to where nothing deletes it, under a name that is free. Returns that. */
+    Path setAside(Path file, String name) throws IOException {
+        Durable.createDirectories(aside());
+        Path to = aside().resolve(name);
+        for (int number = 2; Files.exists(to); number++) {
+            to = aside().resolve(name + "." + number);
+        }
+        Durable.move(file, to);
+        return to;
+    }
+
+    SyncNote syncNote() {
+        return syncNote;
     }
 
     Path groupFolder() {
@@ -140,8 +185,18 @@ public final class DataDirectory implements AutoCloseable {
         return root.resolve("damaged");
     }
 
+    private Path refillMark() {
+        return root.resolve("refilling");
+    }
+
+    private Path aside() {
+        return root.resolve("set-aside");
+    }
+
     @Override
     public void close() throws IOException {
-        lock.close();
+        try (lock) {
+            syncNote.close();
+        }
     }
 }

@@ -1,6 +1,8 @@
 package com.stagecast.relay.raft.store;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,9 +22,30 @@ public final class Durable {
         move(partial, file);
     }
 
+    /** The same in a folder that is not ours: it follows links, keeps the file's permissions, and touches no other file. */
+    public static void writeForUser(Path name, byte[] bytes) throws IOException {
+        Files.write(name, new byte[0], CREATE, APPEND);
+        Path file = name.toRealPath();
+        Path partial = Files.createTempFile(parentOf(file), ".", ".partial");
+        try {
+            Files.write(partial, bytes);
+            Files.setPosixFilePermissions(partial, Files.getPosixFilePermissions(file));
+            sync(partial);
+            move(partial, file);
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
     static void move(Path from, Path to) throws IOException {
         Files.move(from, to, ATOMIC_MOVE);
         sync(parentOf(to));
+    }
+
+    static void delete(Path file) throws IOException {
+        if (Files.deleteIfExists(file)) {
+            sync(parentOf(file));
+        }
     }
 
     static void createDirectories(Path directory) throws IOException {
@@ -33,7 +56,7 @@ public final class Durable {
         }
     }
 
-    static void sync(Path fileOrDirectory) throws IOException {
+    public static void sync(Path fileOrDirectory) throws IOException {
         try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
             channel.force(true);
         }

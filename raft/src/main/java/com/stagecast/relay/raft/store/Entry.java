@@ -12,6 +12,8 @@ public enum Entry {
     BARRIER,
     /** As {@link #RECOVERED}, under the first release's rules. It is no longer written. */
     RECOVERED_BY_FIRST_RELEASE,
+    /** As {@link #RECOVERED}, under the second release's rules. It is no longer written. */
+    RECOVERED_BY_SECOND_RELEASE,
     /** An operator restored or recovered the group, at the Unix time in the body. */
     RECOVERED;
 
@@ -26,6 +28,10 @@ public enum Entry {
             case BARRIER -> new byte[0];
             case RECOVERED_BY_FIRST_RELEASE -> {
                 state.onRecoveredByFirstRelease(in.u64());
+                yield new byte[0];
+            }
+            case RECOVERED_BY_SECOND_RELEASE -> {
+                state.onRecoveredBySecondRelease(in.u64());
                 yield new byte[0];
             }
             case RECOVERED -> {

@@ -6,7 +6,6 @@ import com.stagecast.relay.raft.store.Segment.Ending;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,7 +42,7 @@ public final class Repair {
 
     private Repair(DataDirectory directory) {
         this.directory = directory;
-        this.snapshot = new Archive(directory.group().name(), new byte[0], new byte[0], List.of());
+        this.snapshot = Archive.empty(directory.group().name());
     }
 
     public static Contents run(DataDirectory directory) throws IOException {
@@ -54,6 +53,7 @@ public final class Repair {
         TermIndex last = entries.isEmpty() ? repair.snapshotEnd : TermIndex.valueOf(entries.getLast());
         long term = repair.checkTerm(last.getTerm());
         repair.resetConfiguration();
+        directory.syncNote().onRepaired(last.getIndex());
         return new Contents(term, last, repair.snapshot, entries, repair.findings);
     }
 
@@ -136,7 +136,7 @@ public final class Repair {
         try (Stream<Path> files = Files.list(directory.log())) {
             for (Path file : files.toList()) {
                 if (Segment.NAME.matcher(file.getFileName().toString()).matches()) {
-                    segments.add(Segment.read(file));
+                    segments.add(Segment.read(file, directory.syncNote().syncedIndex()));
                 }
             }
         }
@@ -169,9 +169,7 @@ public final class Repair {
 
     private void setAside(Path file, String why) throws IOException {
         directory.markDamaged();
-        Path aside = directory.resolve("set-aside");
-        Durable.createDirectories(aside);
-        Files.move(file, aside.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-        findings.add(file.getFileName() + " is now in " + aside + ": " + why);
+        Path aside = directory.setAside(file, file.getFileName().toString());
+        findings.add(file.getFileName() + " is now " + aside + ": " + why);
     }
 }

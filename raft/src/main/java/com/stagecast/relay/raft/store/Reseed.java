@@ -1,70 +1,140 @@
 package com.stagecast.relay.raft.store;
 
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.net.Group;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a group's history afresh on one stopped member. The member gets a snapshot whose term and index are far beyond
- * any that the group has used, so that by Raft's own rules it wins the next election and overwrites the others. The
- * snapshot lists no members, so the cluster file decides who they are.
+ * The files by which one member starts its group's history afresh. An operator's command only leaves an order, and replaces
+ * nothing. The member later makes a draft of the new history from it, and later still adopts the draft. Each of those steps
+ * is one rename, so a crash leaves it taken or not.
  */
 public final class Reseed {
-    // Terms and indexes are taken from the clock, which runs faster than a group can use them up.
-    private static final long INDEXES_PER_MS = 1000;
-    private static final long MIN_LEAP_MS = 1000;
+    private final DataDirectory directory;
+    private final Path order;
+    private final Path draft;
 
-    private Reseed() {}
+    /** @param backup null for a recovery */
+    public record Order(long givenMs, @Nullable Archive backup) {
+        byte[] toBytes() {
+            return new Writer()
+                    .u64(givenMs)
+                    .bytes(backup == null ? new byte[0] : backup.toBytes())
+                    .toBytes();
+        }
 
-    /** From a backup. Returns where the member's former data now is. */
-    public static Path restore(Path path, Group group, Archive backup, long wallMs) throws IOException {
+        static Order read(Path file) throws IOException {
+            try {
+                Reader in = new Reader(Files.readAllBytes(file));
+                long givenMs = in.u64();
+                byte[] backup = in.bytes();
+                return new Order(givenMs, backup.length == 0 ? null : Archive.read(backup));
+            } catch (MalformedException e) {
+                throw new IOException("it is cut short", e);
+            }
+        }
+    }
+
+    /** @param start the index of its snapshot */
+    public record Draft(long givenMs, long start) {}
+
+    public Reseed(DataDirectory directory) {
+        this.directory = directory;
+        order = directory.resolve("order");
+        draft = directory.resolve("draft");
+    }
+
+    /** Orders a stopped member to put its group back to a backup. */
+    public static void restore(Path path, Group group, Archive backup) throws IOException {
         if (!backup.group().equals(group.name())) {
             throw new UnusableDataException("the backup is of " + backup.group() + ", not " + group.name());
         }
         try (DataDirectory directory = DataDirectory.open(path, group)) {
-            return reseed(directory, Repair.run(directory), backup, List.of(), wallMs);
+            new Reseed(directory).give(backup);
         }
     }
 
-    /** From all that the member has, whether or not it knew it to be committed. Returns where its former data now is. */
-    public static Path recover(Path path, Group group, long wallMs) throws IOException {
+    /** Orders a stopped survivor to have its group go on from the longest log that is left. */
+    public static void recover(Path path, Group group, boolean acceptLoss) throws IOException {
         try (DataDirectory directory = DataDirectory.open(path, group)) {
-            Repair.Contents contents = Repair.run(directory);
-            if (contents.last().getIndex() < 0) {
+            Reseed reseed = new Reseed(directory);
+            TermIndex last = Repair.run(directory).last();
+            if (last.getIndex() < 0 && !Files.exists(reseed.draft)) {
                 throw new UnusableDataException(path + " holds no records: use another member, or restore a backup");
             }
-            return reseed(directory, contents, contents.snapshot(), contents.entries(), wallMs);
+            if (!acceptLoss && (directory.isDamaged() || directory.isRefilling())) {
+                throw new UnusableDataException(path + " lacks whatever came after entry " + last.getTerm() + ":"
+                        + last.getIndex() + ", because it "
+                        + (directory.isDamaged() ? "is damaged (see its set-aside)" : "was still being filled")
+                        + ". Use another survivor, restore a backup, or add --accept-loss to go on with what is left");
+            }
+            reseed.give(null);
         }
     }
 
-    private static Path reseed(
-            DataDirectory directory, Repair.Contents former, Archive base, List<LogEntryProto> log, long wallMs)
-            throws IOException {
-        List<byte[]> entries = new ArrayList<>(base.entries());
-        log.stream()
-                .filter(LogEntryProto::hasStateMachineLogEntry)
-                .forEach(entry ->
-                        entries.add(entry.getStateMachineLogEntry().getLogData().toByteArray()));
-        entries.add(Entry.RECOVERED.with(new Writer().u64(wallMs).toBytes()));
-        long term = Math.max(wallMs, Math.max(former.term(), former.last().getIndex() / INDEXES_PER_MS) + MIN_LEAP_MS);
+    private void give(@Nullable Archive backup) throws IOException {
+        Durable.write(order, new Order(System.currentTimeMillis(), backup).toBytes());
+    }
 
-        // Built aside and then swapped in, so that a crash leaves the old data or none, and never a mixture.
-        Path next = directory.resolve("reseed-" + term);
-        new Snapshots(next.resolve("sm"))
-                .write(
-                        TermIndex.valueOf(term, term * INDEXES_PER_MS),
-                        new Archive(base.group(), new byte[0], base.state(), entries));
-        Path aside = directory.resolve("set-aside").resolve("before-" + term);
-        Durable.createDirectories(directory.resolve("set-aside"));
-        directory.markDamaged();
-        Durable.move(directory.groupFolder(), aside);
-        Durable.move(next, directory.groupFolder());
-        directory.clearDamageMark();
+    public boolean isPending() {
+        return Files.exists(order) || Files.exists(draft);
+    }
+
+    public Optional<Order> order() throws IOException {
+        try {
+            return Files.exists(order) ? Optional.of(Order.read(order)) : Optional.empty();
+        } catch (IOException e) {
+            throw new UnusableDataException(
+                    "cannot read " + order + " (" + e.getMessage() + "): give the restore or the recovery again");
+        }
+    }
+
+    public Optional<Draft> draft() throws IOException {
+        if (!Files.exists(draft)) {
+            return Optional.empty();
+        }
+        long start = snapshotsIn(draft).newestFirst().getFirst().getIndex();
+        return Optional.of(new Draft(Order.read(draft.resolve("order")).givenMs(), start));
+    }
+
+    /** Turns the order into a draft. */
+    public Draft makeDraft(long givenMs, TermIndex start, Archive records) throws IOException {
+        Path partial = directory.resolve("draft.partial");
+        FileUtils.deleteFully(partial);
+        snapshotsIn(partial).write(start, records);
+        Durable.write(partial.resolve("order"), new Order(givenMs, null).toBytes());
+        Durable.move(partial, draft);
+        Durable.delete(order);
+        return new Draft(givenMs, start.getIndex());
+    }
+
+    /** Gives up the draft, or else the order. Returns where it now is. */
+    public Path withdraw() throws IOException {
+        Path withdrawn = Files.exists(draft) ? draft : order;
+        return directory.setAside(withdrawn, "withdrawn-" + withdrawn.getFileName());
+    }
+
+    /** Empties the member, whose log must be closed. Returns where its records now are. */
+    public Path setRecordsAside(long newStart) throws IOException {
+        Path aside = directory.setAside(directory.groupFolder(), "before-" + newStart);
+        directory.clearMarks();
         return aside;
+    }
+
+    /** Puts the draft in place of the records that were set aside. */
+    public void adoptDraft() throws IOException {
+        Durable.move(draft, directory.groupFolder());
+    }
+
+    private static Snapshots snapshotsIn(Path folder) {
+        return new Snapshots(folder.resolve("sm"));
     }
 }

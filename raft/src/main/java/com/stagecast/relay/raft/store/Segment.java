@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,14 +33,20 @@ record Segment(Path file, long first, long last, List<LogEntryProto> entries, in
     /** Every entry starts with its term. Looking for that first makes a search through garbage quick. */
     private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
+    /** The least that a disk writes whole. */
+    private static final int SECTOR_BYTES = 512;
+
     enum Ending {
         CLEAN,
-        /** Garbage with no sound entry after it: a write that did not finish, and so was never acknowledged. */
+        /**
+         * A write that did not finish, and so was never acknowledged: garbage with no sound entry after it, or a sector that
+         * was never written among entries that are not known to have been synced.
+         */
         TORN,
         DAMAGED
     }
 
-    static Segment read(Path file) throws IOException {
+    static Segment read(Path file, long syncedIndex) throws IOException {
         Matcher name = NAME.matcher(file.getFileName().toString());
         if (!name.matches()) {
             throw new IllegalArgumentException(file + " is not a log file");
@@ -59,12 +66,21 @@ record Segment(Path file, long first, long last, List<LogEntryProto> entries, in
         }
         long lastSound = first + entries.size() - 1;
         long last = open ? lastSound : Long.parseLong(name.group(3));
-        boolean padded = isZeroFrom(bytes, sound);
-        boolean whole = open
-                ? padded || IntStream.range(sound, bytes.length).allMatch(at -> entryAt(bytes, at) == null)
-                : lastSound == last;
+        boolean padded = isZero(bytes, sound, bytes.length);
+        boolean whole = open ? padded || isTorn(bytes, sound, lastSound >= syncedIndex) : lastSound == last;
         Ending ending = !whole ? Ending.DAMAGED : padded ? Ending.CLEAN : Ending.TORN;
         return new Segment(file, first, last, entries, sound, ending);
+    }
+
+    private static boolean isTorn(byte[] bytes, int sound, boolean mayBeUnsynced) {
+        OptionalInt resumes = IntStream.range(sound, bytes.length)
+                .filter(at -> entryAt(bytes, at) != null)
+                .findFirst();
+        return resumes.isEmpty()
+                || (mayBeUnsynced
+                        && IntStream.range(sound / SECTOR_BYTES, resumes.getAsInt() / SECTOR_BYTES)
+                                .map(sector -> sector * SECTOR_BYTES)
+                                .anyMatch(at -> isZero(bytes, Math.max(sound, at), at + SECTOR_BYTES)));
     }
 
     long next() {
@@ -89,8 +105,8 @@ record Segment(Path file, long first, long last, List<LogEntryProto> entries, in
         }
     }
 
-    private static boolean isZeroFrom(byte[] bytes, int start) {
-        int length = bytes.length - start;
-        return length <= 0 || Arrays.equals(bytes, start, bytes.length, new byte[length], 0, length);
+    private static boolean isZero(byte[] bytes, int start, int end) {
+        int length = end - start;
+        return length <= 0 || Arrays.equals(bytes, start, end, new byte[length], 0, length);
     }
 }

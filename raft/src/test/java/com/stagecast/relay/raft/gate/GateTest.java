@@ -77,7 +77,8 @@ class GateTest {
     @Test
     void aMajorityStandsInForAllOnlyWithItsLeaderAndAfterOldVotesHaveLapsed() {
         members = members("a", "b", "c", "d", "e");
-        Standing restarted = new Standing("d", 2, entry(2, 9), Disk.USED, false, false, members);
+        Standing restarted =
+                new Standing("d", 2, entry(2, 9), Disk.USED, false, false, false, members, History.FIRST, "");
 
         twice(Gate.VOTE_LIFE, leader("b", 2, 9), follower("c", 2, 9), follower("d", 2, 9));
         twice(LATER, follower("b", 2, 9), follower("c", 2, 9), follower("d", 2, 9));
@@ -91,7 +92,8 @@ class GateTest {
 
     @Test
     void asksTheMembersOfTheLongestLogAndNotOfItsOwn() {
-        Standing newer = new Standing("b", 2, entry(2, 9), Disk.USED, true, false, members("a", "b", "d"));
+        Standing newer = new Standing(
+                "b", 2, entry(2, 9), Disk.USED, true, true, false, members("a", "b", "d"), History.FIRST, "");
         twice(LATER, newer, follower("c", 1, 6));
 
         assertThat(gate.waitingFor()).isEqualTo("an answer from d");
@@ -101,8 +103,8 @@ class GateTest {
     void electsNobodyWhenMostDisksAreEmptyOrDamaged() {
         twice(
                 LATER,
-                new Standing("b", 0, Standing.NOTHING, Disk.EMPTY, false, false, members),
-                new Standing("c", 1, entry(1, 2), Disk.DAMAGED, false, false, members));
+                new Standing("b", 0, Standing.NOTHING, Disk.EMPTY, false, false, false, members, History.FIRST, ""),
+                new Standing("c", 1, entry(1, 2), Disk.DAMAGED, false, false, false, members, History.FIRST, ""));
         gate.onSynced(LONGEST);
 
         assertThat(gate.allowsVote(false, 99, LONGEST)).isFalse();
@@ -116,16 +118,16 @@ class GateTest {
     }
 
     private void once(Duration uptime, Standing... others) {
-        Standing self = new Standing("a", 1, entry(1, 5), Disk.USED, false, false, members);
+        Standing self = new Standing("a", 1, entry(1, 5), Disk.USED, false, false, false, members, History.FIRST, "");
         gate.onCensus(new Census(self, List.of(others)), uptime);
     }
 
     private Standing leader(String name, long term, long index) {
-        return new Standing(name, term, entry(term, index), Disk.USED, true, true, members);
+        return new Standing(name, term, entry(term, index), Disk.USED, true, true, true, members, History.FIRST, "");
     }
 
     private Standing follower(String name, long term, long index) {
-        return new Standing(name, term, entry(term, index), Disk.USED, true, false, members);
+        return new Standing(name, term, entry(term, index), Disk.USED, true, true, false, members, History.FIRST, "");
     }
 
     private static TermIndex entry(long term, long index) {

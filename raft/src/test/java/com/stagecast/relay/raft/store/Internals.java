@@ -8,7 +8,7 @@ public final class Internals {
     private Internals() {}
 
     public static int soundBytes(Path file) throws IOException {
-        return Segment.read(file).soundBytes();
+        return Segment.read(file, Long.MAX_VALUE).soundBytes();
     }
 
     public static String label(int format, String group) {

@@ -8,6 +8,7 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -82,6 +83,9 @@ public final class InstallFiles {
         for (NodeConfig node : nodes) {
             var keys = dir.keys(node.name());
             files.addAll(List.of(keys.identityFile(), keys.certificateFile(), keys.tlsKeyFile()));
+            if (Files.exists(keys.newcomerFile())) {
+                files.add(keys.newcomerFile());
+            }
         }
         return files.stream().map(file -> dir.path().relativize(file) + "\n").collect(Collectors.joining());
     }

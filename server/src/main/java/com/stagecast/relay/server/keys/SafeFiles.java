@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.keys;
 
+import com.stagecast.relay.raft.store.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,5 +26,6 @@ public final class SafeFiles {
         Files.writeString(draft, text, StandardOpenOption.SYNC);
         Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Durable.sync(file.toAbsolutePath().resolveSibling(""));
     }
 }

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.CatalogFeed;
@@ -57,18 +58,23 @@ public final class RunningNode implements AutoCloseable {
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Health health = new Health();
     private final ClusterDir dir;
-    private final ClusterFile cluster;
+    private final EdgeUrls edgeUrls;
     private final NodeConfig config;
+    private final List<Role> newcomerIn;
 
     private final Credentials credentials;
     private final CanaryTokens tokens;
     private final Hooks hooks;
+    private volatile List<Node> seeds;
 
     private RunningNode(ClusterDir dir, String name, Hooks hooks) throws IOException {
         this.dir = dir;
         this.hooks = hooks;
-        cluster = dir.read();
+        ClusterFile cluster = dir.read();
+        seeds = cluster.seeds();
+        edgeUrls = new EdgeUrls(cluster);
         config = cluster.node(name);
+        newcomerIn = dir.keys(name).newcomerIn();
         if (config.node().has(Role.VOICE)) {
             // In time for the handshakes with its whole cell.
             Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
@@ -150,6 +156,10 @@ public final class RunningNode implements AutoCloseable {
             Counter caughtUp = loop.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
             health.readyWhen(label(role) + " has not caught up with the catalog", () -> caughtUp.value() > 0);
         }
+        keep(new FileWatch(dir, file -> {
+            seeds = file.seeds();
+            edgeUrls.follow(file);
+        }));
         var _ = timer("versions")
                 .scheduleWithFixedDelay(new VersionWatch(() -> counters().values()), 5, 5, TimeUnit.SECONDS);
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
@@ -195,7 +205,7 @@ public final class RunningNode implements AutoCloseable {
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
         Counters counters = health.counters("edge");
-        Routes routes = Edges.start(config, keep(new EdgeUrls(dir, cluster)), loop, voice.context(), voice.machine())
+        Routes routes = Edges.start(config, edgeUrls, loop, voice.context(), voice.machine())
                 .routes(counters);
         if (config.edge().demoBackend()) {
             keep(new DemoBackend(dir, credentials, routes));
@@ -219,6 +229,10 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void serveApi(Started<Registry> registry) throws IOException {
+        Counter awaitsRestore = registry.context().env().counters().get(Registry.AWAITS_RESTORE_GAUGE);
+        health.readyWhen(
+                "the registry has lost its records, which running nodes had: use `stagecast records restore`",
+                () -> awaitsRestore.value() == 0);
         keep(ApiServer.start(registry.context(), registry.machine(), config.bindOf(Service.API), credentials.tls()));
     }
 
@@ -229,7 +243,7 @@ public final class RunningNode implements AutoCloseable {
                     hooks.env(role, env),
                     config.node(),
                     credentials.keyring(),
-                    cluster.seeds(),
+                    () -> seeds,
                     tokens,
                     Runtime.getRuntime().maxMemory());
             M machine = constructor.apply(context);
@@ -241,7 +255,8 @@ public final class RunningNode implements AutoCloseable {
 
     private ReplicatedLog.Opener log(Role role, NodeContext context) {
         Path folder = dir.records(config.name(), role);
-        RaftMember member = keep(new RaftMember(context, role, config.bind(), folder, hooks.impairment(role)));
+        RaftMember member = keep(new RaftMember(
+                context, role, config.bind(), folder, newcomerIn.contains(role), hooks.impairment(role)));
         health.readyWhen(label(role) + " has no leader, or is catching up", member::isReady);
         var _ = member.failure().thenAccept(failure::complete);
         return hooks.log(role, member);

@@ -72,11 +72,7 @@ class ReleasedRecordsTest {
     @EnumSource
     void aRegistryOpensWhole(Source source) throws Exception {
         RegistryState state = open(
-                source,
-                Role.REGISTRY,
-                "core-1",
-                "",
-                (mesh, deaf) -> new RegistryState(mesh.catalog(), mesh.feed(), deaf));
+                source, Role.REGISTRY, "core-1", "", (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
         Catalog catalog = state.catalog();
 
         assertThat(catalog.version()).isEqualTo(17);
@@ -119,7 +115,7 @@ class ReleasedRecordsTest {
     @ParameterizedTest
     @EnumSource
     void aDirectoryOpensWhole(Source source) throws Exception {
-        Directory directory = open(source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, deaf) -> new Directory(deaf));
+        Directory directory = open(source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory(new Deaf()));
 
         assertThat(List.of(
                         directory.assignment(FINAL, "fan-1"),
@@ -140,7 +136,8 @@ class ReleasedRecordsTest {
 
     /** The state alone, with no role around it that would go on to change it. */
     private <S extends ReplicatedState> S open(
-            Source source, Role role, String name, String cell, BiFunction<Mesh, Deaf, S> empty) throws Exception {
+            Source source, Role role, String name, String cell, BiFunction<NodeContext, Mesh, S> empty)
+            throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
         List<Node> nodes = new Layout(FreePorts.forNodes(1), 0)
                 .add(name, host, cell, Lane.A, false, List.of(role))
@@ -151,7 +148,7 @@ class ReleasedRecordsTest {
         try (MachineLoop loop = MachineLoop.bind(group, self.addressOf(role))) {
             NodeContext context = new NodeContext(loop, self, keys, nodes, (_, _) -> null);
             Mesh mesh = new Mesh(context, role);
-            S state = empty.apply(mesh, new Deaf());
+            S state = empty.apply(context, mesh);
             if (source == Source.BACKUP) {
                 Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve(group + ".backup")));
                 state.restore(new ByteArrayInputStream(backup.state()));

@@ -80,7 +80,7 @@ class RestoreTest {
         awaitEveryCopy();
 
         stop("core", forgetful);
-        Reseed.restore(dir.records("core", Role.REGISTRY), REGISTRY, backup, System.currentTimeMillis());
+        Reseed.restore(dir.records("core", Role.REGISTRY), REGISTRY, backup);
         start("core", forgetful);
 
         assertThat(admin(new Read.GetRoom(ROOM)).toString()).doesNotContain("ann");

@@ -67,6 +67,9 @@ public sealed interface Command {
     /** A running node still knew this removal, which a restore or a recovery had lost. */
     record Reinstate(RemovedParticipant removed) implements Command {}
 
+    /** The records that a restore replaced had this removal, in the room of this name. */
+    record CarryOver(String room, RemovedParticipant removed) implements Command {}
+
     static byte[] toLogEntry(List<Command> commands) {
         return new Writer().u8(FORMAT).list(commands, Command::write).toBytes();
     }
@@ -107,6 +110,8 @@ public sealed interface Command {
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Retire(Lane lane, long version) -> out.u8(8).choice(lane).varint(version);
             case Reinstate(RemovedParticipant removed) -> Entry.write(out.u8(40), removed);
+            case CarryOver(String room, RemovedParticipant removed) ->
+                Entry.write(out.u8(41).text(room), removed);
             case Delivered(String webhook, long event) ->
                 out.u8(9).text(webhook).varint(event);
         }
@@ -127,6 +132,7 @@ public sealed interface Command {
             case 21 -> new Schedule(in.varint(), in.varint());
             case 30 -> new Refuse(readInnerCall(in), in.text());
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
+            case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             default -> throw new MalformedException("unknown registry command");
         };

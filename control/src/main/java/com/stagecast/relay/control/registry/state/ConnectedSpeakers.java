@@ -82,12 +82,10 @@ public final class ConnectedSpeakers {
     Snapshot snapshot() {
         List<Map.Entry<Speaker, Long>> copy =
                 sinceMs.entrySet().stream().map(Map.Entry::copyOf).toList();
-        return copy.isEmpty()
-                ? Snapshot.of(_ -> {})
-                : Snapshot.ofList(copy, (out, each) -> each.getKey().write(out).varint(each.getValue()));
+        return Snapshot.ofList(copy, (out, each) -> each.getKey().write(out).varint(each.getValue()));
     }
 
-    /** They come last in a snapshot, and only if there are any. */
+    /** Older snapshots end before them. */
     void restore(Reader in) {
         sinceMs.clear();
         for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {

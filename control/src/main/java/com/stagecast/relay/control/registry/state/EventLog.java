@@ -5,10 +5,13 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The last events of rooms, floors and speakers. An event's id is at least the catalog version that it describes. */
 public final class EventLog {
@@ -18,6 +21,9 @@ public final class EventLog {
     private static final int MAX_SCANNED = 10_000;
 
     private final NavigableMap<Long, Event> byId = new TreeMap<>();
+    /** Where a restore or a recovery leapt to. Events before each may be missing. */
+    private final NavigableSet<Long> gaps = new TreeSet<>();
+
     private long forgottenId;
 
     /** The events of one room, or of all with the empty name. */
@@ -34,7 +40,16 @@ public final class EventLog {
                 found.add(event);
             }
         }
-        return new Read.EventPage(found, next, id < forgottenId);
+        if (byId.higherKey(next) == null) {
+            next = Math.max(next, lastGap());
+        }
+        boolean crossesGap = !gaps.subSet(id, false, next, true).isEmpty();
+        return new Read.EventPage(found, next, id < forgottenId || crossesGap);
+    }
+
+    /** Where the last restore or recovery leapt to, or 0. */
+    public long lastGap() {
+        return gaps.isEmpty() ? 0 : gaps.last();
     }
 
     /** No event has a higher id, and each later one will. */
@@ -61,6 +76,23 @@ public final class EventLog {
         if (byId.size() > KEPT) {
             forgottenId = byId.firstKey();
             byId.remove(forgottenId);
+        }
+    }
+
+    /** Keeps the events, and tells readers as they pass this id that some may be missing. */
+    void markGap(long id) {
+        gaps.add(id);
+    }
+
+    Snapshot snapshotOfGaps() {
+        return Snapshot.ofList(List.copyOf(gaps), Writer::varint);
+    }
+
+    /** Older snapshots end before them. */
+    void restoreGaps(Reader in) {
+        gaps.clear();
+        if (in.remaining() > 0) {
+            gaps.addAll(in.list(Reader::varint));
         }
     }
 

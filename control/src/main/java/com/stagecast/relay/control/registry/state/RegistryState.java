@@ -4,6 +4,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -11,9 +12,11 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -21,11 +24,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** What every member of the registry holds alike: the catalog, and the records that only the registry needs. */
 public final class RegistryState implements ReplicatedState {
     private static final byte[] NO_RESULT = {};
 
+    private final NodeContext context;
     private final Catalog catalog;
     private final CatalogFeed feed;
     private final Observer observer;
@@ -43,6 +48,17 @@ public final class RegistryState implements ReplicatedState {
 
     /** Hears of commands as this member applies them, whoever proposed them. */
     public interface Observer {
+        Observer NONE = new Observer() {
+            @Override
+            public void onMark(long nonce) {}
+
+            @Override
+            public void onResult(long nonce, Result result) {}
+
+            @Override
+            public void onApplied() {}
+        };
+
         void onMark(long nonce);
 
         void onResult(long nonce, Result result);
@@ -54,9 +70,10 @@ public final class RegistryState implements ReplicatedState {
         void onApplied();
     }
 
-    public RegistryState(Catalog catalog, CatalogFeed feed, Observer observer) {
-        this.catalog = catalog;
-        this.feed = feed;
+    public RegistryState(NodeContext context, Mesh mesh, Observer observer) {
+        this.context = context;
+        this.catalog = mesh.catalog();
+        this.feed = mesh.feed();
         this.observer = observer;
         placement = new Placement(catalog);
         speakers = new ConnectedSpeakers(catalog, events);
@@ -117,23 +134,44 @@ public final class RegistryState implements ReplicatedState {
 
     @Override
     public void onRecovered(long wallMs) {
-        leap(wallMs, room -> rooms.freeAfterLoss(room, wallMs));
+        leap(wallMs, events::markGap, room -> rooms.freeAfterLoss(room, wallMs));
         observer.onRecovered();
+    }
+
+    /** A restore lets nobody back in. */
+    @Override
+    public List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
+        Mesh apart = new Mesh(context, Role.REGISTRY); // never run, so nobody hears of its catalog
+        Catalog former = apart.catalog();
+        replaced.accept(new RegistryState(context, apart, Observer.NONE));
+        List<Command> commands = new ArrayList<>();
+        for (RemovedParticipant removed : former.removedParticipants()) {
+            Room room = former.room(removed.room());
+            if (room != null) {
+                commands.add(new Command.CarryOver(room.name(), removed));
+            }
+        }
+        return List.of(Command.toLogEntry(commands));
+    }
+
+    @Override
+    public void onRecoveredBySecondRelease(long wallMs) {
+        leap(wallMs, events::forgetUpTo, room -> rooms.freeAfterLoss(room, wallMs));
     }
 
     @Override
     public void onRecoveredByFirstRelease(long wallMs) {
-        leap(wallMs, room -> rooms.regrant(room, wallMs));
+        leap(wallMs, events::forgetUpTo, room -> rooms.regrant(room, wallMs));
     }
 
     /** Moves past every version, grant and epoch that the lost part of the log can have handed out. */
-    private void leap(long wallMs, Consumer<Room> newGrant) {
+    private void leap(long wallMs, LongConsumer tellReaders, Consumer<Room> newGrant) {
         if (catalog.version() == 0) {
             return;
         }
         long version = Math.max(catalog.version() + (1 << 20), wallMs * 1000);
         feed.restore(version, catalog.entries());
-        events.forgetUpTo(version);
+        tellReaders.accept(version);
         for (Slot slot : List.copyOf(catalog.slots())) {
             slots.depose(slot.id(), slot.epoch());
         }
@@ -154,7 +192,8 @@ public final class RegistryState implements ReplicatedState {
                 recentWrites.snapshot(),
                 events.snapshot(),
                 Snapshot.of(webhooks.snapshot()),
-                speakers.snapshot()));
+                speakers.snapshot(),
+                events.snapshotOfGaps()));
     }
 
     @Override
@@ -170,6 +209,7 @@ public final class RegistryState implements ReplicatedState {
             events.restore(in);
             webhooks.restore(in);
             speakers.restore(in);
+            events.restoreGaps(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -203,6 +243,7 @@ public final class RegistryState implements ReplicatedState {
             case Command.Retire(Lane lane, long version) ->
                 formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
             case Command.Reinstate(RemovedParticipant removed) -> rooms.reinstate(removed);
+            case Command.CarryOver(String room, RemovedParticipant removed) -> rooms.carryOver(room, removed);
             case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event);
         }
     }

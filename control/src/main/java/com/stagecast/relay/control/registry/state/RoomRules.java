@@ -144,6 +144,14 @@ final class RoomRules {
         }
     }
 
+    /** An earlier room of that name, which a restore has brought back, takes the same tokens. */
+    void carryOver(String name, RemovedParticipant removed) {
+        Room room = catalog.room(name);
+        if (room != null && room.id() <= removed.room()) {
+            reinstate(new RemovedParticipant(room.id(), removed.participant(), removed.atMs()));
+        }
+    }
+
     /**
      * Frees the floor, since the part of the log that was lost may have taken it from its holder. The room's fences are
      * from before that part too, and every broker has passed them, so a new one takes their place.

@@ -1,10 +1,12 @@
 package com.stagecast.relay.control.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.RoomInfo.Handoff;
 import com.stagecast.relay.control.ops.Write;
@@ -28,6 +30,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -215,6 +218,56 @@ class RegistryStateTest {
     }
 
     @Test
+    void keepsItsEventsAcrossARecoveryAndTellsOfTheGapOnce() throws IOException {
+        write(new Write.CreateRoom("final"));
+        write(new Write.CreateRoom("over"));
+        List<Event> before = state.events().after("", 0, 10).events();
+
+        state.onRecovered(1_800_000_000_000L);
+
+        EventLog events = restored(bytesOf(state.snapshot())).events();
+        Read.EventPage kept = events.after("", 0, before.size());
+        Read.EventPage across = events.after("", kept.next(), 1);
+        assertThat(kept.events()).isEqualTo(before);
+        assertThat(kept.missed()).isFalse();
+        assertThat(across.missed()).isTrue();
+        assertThat(events.after("", across.next(), 10).missed()).isFalse();
+    }
+
+    @Test
+    void forgetsTheEventsThatTheSecondReleasesRestoreForgot() {
+        write(new Write.CreateRoom("final"));
+
+        state.onRecoveredBySecondRelease(1_800_000_000_000L);
+
+        assertThat(state.events().after("", 0, 10).events())
+                .extracting(Event::type)
+                .containsExactly(Event.Type.FLOOR_REVOKED);
+    }
+
+    @Test
+    void carriesRemovalsOverARestoreIntoTheSameRoomOrAnEarlierOfItsName() throws IOException {
+        write(new Write.CreateRoom("final"));
+        write(new Write.CreateRoom("again"));
+        byte[] backup = bytesOf(state.snapshot());
+
+        List<byte[]> commands = empty().salvage(replaced -> {
+            assertThatNoException().isThrownBy(() -> replaced.restore(new ByteArrayInputStream(backup)));
+            replaced.apply(Command.toLogEntry(List.of(
+                    call(new Write.EndRoom("again")),
+                    call(new Write.CreateRoom("again")),
+                    call(new Write.RemoveParticipant("final", "troll")),
+                    call(new Write.RemoveParticipant("again", "spammer")))));
+        });
+        RegistryState next = restored(backup);
+        commands.forEach(next::apply);
+
+        assertThat(next.catalog().removedParticipants())
+                .extracting(each -> next.catalog().room(each.room()).name() + " " + each.participant())
+                .containsExactlyInAnyOrder("final troll", "again spammer");
+    }
+
+    @Test
     void keepsTheFloorThatTheFirstReleasesRestoreGave() {
         write(new Write.CreateRoom("final"));
         write(new Write.GrantFloor("final", "ann"));
@@ -244,8 +297,10 @@ class RegistryStateTest {
         state.apply(entry);
 
         assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
-        assertThat(bytesOf(state.snapshot())).isEqualTo(fixture("snapshot-1.bin"));
-        assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(fixture("snapshot-1.bin"));
+        // The lists that have been appended since are empty here.
+        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 2);
+        assertThat(bytesOf(state.snapshot())).isEqualTo(grown);
+        assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
         assertThat(restored(fixture("snapshot-1.bin"))
                         .catalog()
                         .room("finale é")
@@ -336,7 +391,7 @@ class RegistryStateTest {
         NodeContext context =
                 new NodeContext(world.spawn(self.address()), self, new Keyring(keys), NODES, (_, _) -> null);
         Mesh mesh = new Mesh(context, Role.REGISTRY);
-        return new RegistryState(mesh.catalog(), mesh.feed(), new RegistryState.Observer() {
+        return new RegistryState(context, mesh, new RegistryState.Observer() {
             @Override
             public void onMark(long nonce) {}
 
