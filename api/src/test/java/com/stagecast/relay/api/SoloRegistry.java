@@ -1,5 +1,7 @@
 package com.stagecast.relay.api;
 
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -22,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A real registry of one member with its API on a free port. Its log is in memory, and its other nodes never start. */
@@ -30,7 +33,9 @@ final class SoloRegistry implements AutoCloseable {
 
     private final Minter minter = new Minter(SigningKey.generate(new Random(1)));
     private final MachineLoop loop = MachineLoop.bind("registry", Address.of(ANY_PORT));
-    private final ApiServer server;
+    private final NodeContext context;
+    private final Registry registry;
+    private ApiServer server;
 
     SoloRegistry() throws IOException {
         List<Node> nodes = List.of(
@@ -39,14 +44,25 @@ final class SoloRegistry implements AutoCloseable {
                 node("broker-b", Role.BROKER, "", Lane.B),
                 node("voice", Role.VOICE, "east", Lane.A));
         Provision keys = Provision.of(SigningKey.generate(new Random(2)), nodes.getFirst());
-        NodeContext context =
-                new NodeContext(loop, nodes.getFirst(), new Keyring(keys), nodes, new JwksTokens(minter.jwks()));
-        Registry registry = loop.start(env -> new Registry(context, state -> new SoloLog(env, state)));
+        context = new NodeContext(loop, nodes.getFirst(), new Keyring(keys), nodes, new JwksTokens(minter.jwks()));
+        registry = loop.start(env -> new Registry(context, state -> new SoloLog(env, state)));
         server = ApiServer.start(context, registry, ANY_PORT, null);
     }
 
     Node node(String name, Role role, String cell, Lane lane) {
         return new Node(name, List.of(role), cell, lane, false, "home", name, loop.address(), 10, 0);
+    }
+
+    /** Forgets all that is not in the log, as a change of leader does. The API gets another port. */
+    void restartServer() throws IOException {
+        server.close();
+        server = ApiServer.start(context, registry, ANY_PORT, null);
+    }
+
+    <A> Answer<A> call(Request<A> request) {
+        CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
+        loop.post(() -> registry.call("", request, answer::complete));
+        return answer.join();
     }
 
     URI url() {

@@ -1,7 +1,5 @@
 package com.stagecast.relay.server;
 
-import com.nimbusds.jose.util.JSONObjectUtils;
-import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.wire.Role;
@@ -12,13 +10,12 @@ import com.stagecast.relay.server.keys.Newcomers;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.keys.Secrets;
+import com.stagecast.relay.server.keys.TokenKeyFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.text.ParseException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -62,7 +59,7 @@ public record ClusterDir(Path path) {
             secrets.generate();
         }
         if (!Files.exists(jwksFile())) {
-            trustOnlyNewestTokenKey();
+            SafeFiles.writePublic(jwksFile(), minter().jwks() + "\n");
         }
         if (!Files.exists(authorityFile())) {
             SafeFiles.writePublic(authorityFile(), secrets.authorityCertificate());
@@ -86,21 +83,9 @@ public record ClusterDir(Path path) {
         return secrets().history();
     }
 
-    /** Makes a new token key, and trusts it beside those that were trusted. */
-    public void rotateTokenKey() throws IOException {
+    public TokenKeyFiles tokenKeys() throws IOException {
         requireSecrets();
-        try {
-            List<Map<String, Object>> trusted = new ArrayList<>(JwksTokens.membersOfKeys(Files.readString(jwksFile())));
-            secrets().replaceTokenKey();
-            trusted.addAll(JwksTokens.membersOfKeys(minter().jwks()));
-            SafeFiles.writePublic(jwksFile(), JSONObjectUtils.toJSONString(Map.of("keys", trusted)) + "\n");
-        } catch (ParseException e) {
-            throw new IllegalArgumentException(jwksFile() + " is not a JSON Web Key Set: " + e.getMessage(), e);
-        }
-    }
-
-    public void trustOnlyNewestTokenKey() throws IOException {
-        SafeFiles.writePublic(jwksFile(), minter().jwks() + "\n");
+        return new TokenKeyFiles(jwksFile(), secrets());
     }
 
     public Minter minter() throws IOException {

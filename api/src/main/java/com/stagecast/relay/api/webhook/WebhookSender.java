@@ -1,24 +1,21 @@
 package com.stagecast.relay.api.webhook;
 
-import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.registry.Outbox;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class WebhookSender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration COMMIT_INTERVAL = Duration.ofMillis(5);
     private static final Duration POST_TIMEOUT = Duration.ofSeconds(10);
     private static final long FIRST_RETRY_NS = Timing.SECOND / 2;
     private static final long LONGEST_RETRY_NS = 60 * Timing.SECOND;
@@ -40,10 +38,11 @@ public final class WebhookSender implements AutoCloseable {
     private final Map<String, Receiver> receivers = new HashMap<>();
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
-    private @Nullable HttpClient http;
+    private final ExecutorService posts = Executors.newVirtualThreadPerTaskExecutor();
+    private boolean pollsSoon;
 
     private static final class Receiver {
-        long delivered;
+        long taken;
         long postAtNs;
         long retryNs = FIRST_RETRY_NS;
     }
@@ -62,11 +61,9 @@ public final class WebhookSender implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         timer.shutdownNow();
-        if (http != null) {
-            http.shutdownNow();
-        }
+        posts.shutdownNow();
     }
 
     private void poll() {
@@ -74,18 +71,50 @@ public final class WebhookSender implements AutoCloseable {
         receivers.keySet().retainAll(hooks.stream().map(WebhookSender::key).toList());
         for (Read.Webhook hook : hooks) {
             Receiver receiver = receivers.computeIfAbsent(key(hook), _ -> new Receiver());
-            if (env.nowNs() >= receiver.postAtNs) {
-                Read.EventPage page = outbox.eventsAfter(Math.max(hook.delivered(), receiver.delivered));
-                if (!page.events().isEmpty()) {
-                    receiver.postAtNs = Long.MAX_VALUE;
-                    long wallMs = env.wallMs();
-                    List<String> secrets = outbox.secrets(hook.name());
-                    Thread.startVirtualThread(() -> {
-                        String failure = post(hook, secrets, page, wallMs);
-                        env.post(() -> onPosted(hook, receiver, page.next(), failure));
-                    });
-                }
+            if (receiver.taken > hook.delivered()) {
+                // The log fixes where the next page ends, so that another leader would post the same one.
+                outbox.onDelivered(hook.name(), receiver.taken);
+                pollSoon();
+            } else if (env.nowNs() >= receiver.postAtNs) {
+                post(hook, receiver, outbox.nextPage(hook.name()));
             }
+        }
+    }
+
+    private void pollSoon() {
+        if (!pollsSoon) {
+            pollsSoon = true;
+            CompletableFuture.delayedExecutor(COMMIT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, env::post)
+                    .execute(() -> {
+                        pollsSoon = false;
+                        poll();
+                    });
+        }
+    }
+
+    private void post(Read.Webhook hook, Receiver receiver, Read.EventPage page) {
+        if (page.events().isEmpty() || posts.isShutdown()) {
+            return;
+        }
+        WebhookPost post = new WebhookPost(hook.url(), outbox.secrets(hook.name()), page, env.wallMs());
+        Future<Integer> status = posts.submit(post::send);
+        receiver.postAtNs = Long.MAX_VALUE;
+        Thread.startVirtualThread(() -> {
+            String failure = failureOf(status);
+            env.post(() -> onPosted(hook, receiver, page.next(), failure));
+        });
+    }
+
+    /** Waits for a post, however it ends. Returns why the receiver did not take it, or null if it did. */
+    private static @Nullable String failureOf(Future<Integer> post) {
+        try {
+            int status = post.get(POST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return status / 100 == 2 ? null : "it answered " + status;
+        } catch (ExecutionException e) {
+            return String.valueOf(e.getCause());
+        } catch (TimeoutException | InterruptedException e) {
+            post.cancel(true);
+            return "it did not answer within " + POST_TIMEOUT.toSeconds() + " s";
         }
     }
 
@@ -107,47 +136,13 @@ public final class WebhookSender implements AutoCloseable {
                 .get("webhook_posts_total:" + (taken ? "taken" : "failed"))
                 .increment();
         if (taken) {
-            receiver.delivered = lastEvent;
+            receiver.taken = lastEvent;
             receiver.postAtNs = 0;
             receiver.retryNs = FIRST_RETRY_NS;
-            outbox.onDelivered(hook.name(), lastEvent);
             poll();
         } else {
             receiver.postAtNs = env.nowNs() + receiver.retryNs;
             receiver.retryNs = Math.min(2 * receiver.retryNs, LONGEST_RETRY_NS);
         }
-    }
-
-    /** Returns why the receiver did not take the page, or null if it did. */
-    private @Nullable String post(Read.Webhook hook, List<String> secrets, Read.EventPage page, long wallMs) {
-        byte[] body = Json.write(page);
-        String id = "events_" + page.events().getFirst().id() + "_" + page.next();
-        HttpRequest request = HttpRequest.newBuilder(URI.create(hook.url()))
-                .timeout(POST_TIMEOUT)
-                .header("Content-Type", Json.MEDIA_TYPE)
-                .header("webhook-id", id)
-                .header("webhook-timestamp", Long.toString(wallMs / 1000))
-                .header(
-                        "webhook-signature",
-                        secrets.stream()
-                                .map(secret -> WebhookSignature.of(secret, id, wallMs / 1000, body))
-                                .collect(Collectors.joining(" ")))
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-                .build();
-        try {
-            HttpResponse<InputStream> response = client().send(request, HttpResponse.BodyHandlers.ofInputStream());
-            response.body().close(); // unread, since a receiver could send one without end
-            return response.statusCode() / 100 == 2 ? null : "it answered " + response.statusCode();
-        } catch (IOException | InterruptedException e) {
-            return e.toString();
-        }
-    }
-
-    /** Made on first use, since it loads the whole of TLS and most clusters have no webhook. */
-    private synchronized HttpClient client() {
-        if (http == null) {
-            http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-        }
-        return http;
     }
 }

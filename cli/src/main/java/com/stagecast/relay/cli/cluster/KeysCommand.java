@@ -1,13 +1,18 @@
 package com.stagecast.relay.cli.cluster;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.keys.KeyHistory;
+import com.stagecast.relay.server.keys.TokenKeyFiles;
 import com.stagecast.relay.server.local.LocalCluster;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -32,8 +37,11 @@ public final class KeysCommand {
                     boolean renewTls)
             throws IOException {
         ClusterDir dir = cluster.dir();
-        dir.issueKeys(renewTls);
-        InstallFiles.write(dir);
+        try (FileChannel _ = alone(dir)) {
+            dir.issueKeys(renewTls);
+            dir.tokenKeys().check();
+            InstallFiles.write(dir);
+        }
         say("Issued keys for " + dir.read().nodes().size() + " nodes, in "
                 + dir.path().resolve("keys") + ".");
     }
@@ -41,15 +49,27 @@ public final class KeysCommand {
     @Command(name = "rotate-token", description = "Mint with a new token key. The old ones stay trusted.")
     void rotateToken(@Mixin DirOption cluster) throws IOException {
         ClusterDir dir = cluster.dir();
-        dir.rotateTokenKey();
+        try (FileChannel _ = alone(dir)) {
+            dir.tokenKeys().rotate();
+        }
         say("Copy " + dir.jwksFile() + " to every host, and then give your backend "
                 + dir.secrets().tokenKeyFile() + ".");
     }
 
-    @Command(name = "retire-tokens", description = "Stop trusting every token key but the newest.")
+    @Command(
+            name = "retire-tokens",
+            description = "Stop trusting the token keys that rotate-token has replaced. Your own stay.")
     void retireTokens(@Mixin DirOption cluster) throws IOException {
         ClusterDir dir = cluster.dir();
-        dir.trustOnlyNewestTokenKey();
+        TokenKeyFiles.Retirement done;
+        try (FileChannel _ = alone(dir)) {
+            done = dir.tokenKeys().retire();
+        }
+        say("Retired: " + (done.retired().isEmpty() ? "none" : String.join(", ", done.retired())) + ".");
+        if (!done.others().isEmpty()) {
+            say("Still trusted beside the cluster's own: " + String.join(", ", done.others())
+                    + ". To stop trusting one, take it out of the file.");
+        }
         say("Copy " + dir.jwksFile() + " to every host.");
     }
 
@@ -67,12 +87,14 @@ public final class KeysCommand {
                     boolean force)
             throws IOException {
         ClusterDir dir = cluster.dir();
-        KeyHistory before = dir.keyHistory();
-        KeyHistory after = before.take(step);
-        if (step != KeyHistory.Step.ADD && !force) {
-            requireEverywhere(dir, before.serial());
+        try (FileChannel _ = alone(dir)) {
+            KeyHistory before = issuedHistory(dir);
+            KeyHistory after = before.take(step);
+            if (step != KeyHistory.Step.ADD && !force) {
+                requireEverywhere(dir, before.serial());
+            }
+            change(dir, after);
         }
-        change(dir, after);
         say(
                 switch (step) {
                     case ADD -> "Then run 'keys rotate-cluster use'.";
@@ -89,9 +111,31 @@ public final class KeysCommand {
         if (!Files.exists(dir.keys(Names.node(node)).identityFile())) {
             throw new IllegalArgumentException("no keys were issued to a node named " + node);
         }
-        change(dir, dir.keyHistory().revoke(node));
+        try (FileChannel _ = alone(dir)) {
+            change(dir, issuedHistory(dir).revoke(node));
+        }
         say(
                 "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
+    }
+
+    /** Waits until no other command is changing the keys, since each reads files and then writes them anew. */
+    private static FileChannel alone(ClusterDir dir) throws IOException {
+        dir.read();
+        FileChannel file = FileChannel.open(dir.path().resolve(".keys.lock"), CREATE, WRITE);
+        try {
+            var _ = file.lock();
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Issuing first finishes a step that was interrupted, and meets any mistake before the next is recorded. */
+    private static KeyHistory issuedHistory(ClusterDir dir) throws IOException {
+        KeyHistory history = dir.keyHistory();
+        dir.issueKeys(false);
+        return history;
     }
 
     private void change(ClusterDir dir, KeyHistory history) throws IOException {

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.state.Webhooks;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import java.util.List;
 
@@ -35,12 +36,18 @@ public final class Outbox {
                 .toList();
     }
 
-    public Read.EventPage eventsAfter(long id) {
-        return state.events().after("", id, MAX_EVENTS_PER_POST);
+    /** The same on every member, and however many events follow, until it is delivered. */
+    public Read.EventPage nextPage(String webhook) {
+        Webhooks.Hook hook = state.webhooks().named(webhook);
+        return state.events().after("", hook.delivered(), hook.pageEvents());
     }
 
     /** If this is lost with the leader, the next one sends the events again. */
     public void onDelivered(String webhook, long lastEvent) {
-        proposer.propose(new Command.Delivered(webhook, lastEvent));
+        int waiting = state.events()
+                .after("", lastEvent, MAX_EVENTS_PER_POST)
+                .events()
+                .size();
+        proposer.propose(new Command.TurnPage(webhook, lastEvent, Math.max(1, waiting)));
     }
 }

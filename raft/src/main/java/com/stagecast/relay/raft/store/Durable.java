@@ -48,7 +48,7 @@ public final class Durable {
         }
     }
 
-    static void createDirectories(Path directory) throws IOException {
+    public static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             createDirectories(parentOf(directory));
             Files.createDirectories(directory);

@@ -10,6 +10,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -25,7 +27,9 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
@@ -34,7 +38,10 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.RuntimeOperatorException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
+import org.bouncycastle.util.encoders.DecoderException;
 
 /** The cluster's own certificate authority, for its HTTPS ports. Keys are P-256, which every browser takes. */
 public final class Authority {
@@ -69,18 +76,57 @@ public final class Authority {
     /** A fresh key and certificate for a server at this address and these DNS names. */
     public Pem issue(String node, InetAddress ip, List<String> hostNames) throws IOException {
         KeyPair pair = newPair();
-        GeneralName[] names = Stream.concat(
-                        Stream.of(new GeneralName(GeneralName.iPAddress, ip.getHostAddress())),
-                        hostNames.stream().map(name -> new GeneralName(GeneralName.dNSName, name)))
-                .toArray(GeneralName[]::new);
+        GeneralName[] names = namesOf(ip, hostNames);
         X509v3CertificateBuilder draft = draft(certificate.getSubject(), new X500Name("CN=" + node), pair, SERVER_LIFE)
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        new BcX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
-        return sign(draft, key, pair);
+                .addExtension(Extension.authorityKeyIdentifier, false, new AuthorityKeyIdentifier(keyIdentifier()));
+        Pem issued = sign(draft, key, pair);
+        if (!isIssuerOf((X509CertificateHolder) parse(issued.certificate()))) {
+            throw new IOException("the authority's key is not the key of its certificate");
+        }
+        return issued;
+    }
+
+    /** Whether this authority issued the first certificate of a chain, and that lacks the address or one of the names. */
+    public boolean hasOutgrown(String chain, InetAddress ip, List<String> hostNames) {
+        try {
+            if (!(parse(chain) instanceof X509CertificateHolder first) || !isIssuerOf(first)) {
+                return false;
+            }
+            GeneralNames has = GeneralNames.fromExtensions(first.getExtensions(), Extension.subjectAlternativeName);
+            return has == null || !List.of(has.getNames()).containsAll(List.of(namesOf(ip, hostNames)));
+        } catch (IOException | DecoderException notOurs) {
+            return false;
+        }
+    }
+
+    private boolean isIssuerOf(X509CertificateHolder issued) {
+        try {
+            return issued.getIssuer().equals(certificate.getSubject())
+                    && issued.isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate));
+        } catch (CertException
+                | CertificateException
+                | OperatorCreationException
+                | RuntimeOperatorException anotherKindOfKey) {
+            return false;
+        }
+    }
+
+    /** Clients find the authority by this, and each tool that makes one reckons it in its own way. */
+    private byte[] keyIdentifier() {
+        SubjectKeyIdentifier stated = SubjectKeyIdentifier.fromExtensions(certificate.getExtensions());
+        return (stated != null
+                        ? stated
+                        : new BcX509ExtensionUtils().createSubjectKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
+                .getKeyIdentifier();
+    }
+
+    private static GeneralName[] namesOf(InetAddress ip, List<String> hostNames) {
+        return Stream.concat(
+                        Stream.of(new GeneralName(GeneralName.iPAddress, ip.getHostAddress())),
+                        hostNames.stream().map(name -> new GeneralName(GeneralName.dNSName, name)))
+                .toArray(GeneralName[]::new);
     }
 
     private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair pair, Duration life)

@@ -21,11 +21,12 @@ public final class SafeFiles {
     }
 
     private static void write(Path file, String text, String permissions) throws IOException {
-        Path draft = Files.createTempFile(
-                Files.createDirectories(file.toAbsolutePath().getParent()), ".", ".new");
+        Path folder = file.toAbsolutePath().resolveSibling("");
+        Durable.createDirectories(folder);
+        Path draft = Files.createTempFile(folder, ".", ".new");
         Files.writeString(draft, text, StandardOpenOption.SYNC);
         Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        Durable.sync(file.toAbsolutePath().resolveSibling(""));
+        Durable.sync(folder);
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.keys;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Places;
@@ -27,13 +29,9 @@ public record Secrets(Path folder) {
         Authority.Pem authority = Authority.generate();
         SafeFiles.writeSecret(folder.resolve("authority.key"), authority.key());
         SafeFiles.writePublic(folder.resolve("authority.pem"), authority.certificate());
-        replaceTokenKey();
+        SafeFiles.writeSecret(tokenKeyFile(), new Minter(SigningKey.generate(new SecureRandom())).privateJwk() + "\n");
         byte[] secret = SigningKey.generate(new SecureRandom()).secret();
         SafeFiles.writeSecret(clusterKeyFile(), Base64.getEncoder().encodeToString(secret) + "\n");
-    }
-
-    public void replaceTokenKey() throws IOException {
-        SafeFiles.writeSecret(tokenKeyFile(), new Minter(SigningKey.generate(new SecureRandom())).privateJwk() + "\n");
     }
 
     /** The one in use. */
@@ -73,7 +71,7 @@ public record Secrets(Path folder) {
         return Files.readString(folder.resolve("authority.pem"));
     }
 
-    /** Gives each node its identity, and a TLS certificate if it has none or {@code renewTls} is set. */
+    /** Gives each node its identity, and a TLS certificate if it has none, has outgrown ours, or {@code renewTls} is set. */
     public void issue(List<NodeConfig> nodes, Function<String, NodeKeys> keysOf, boolean renewTls) throws IOException {
         KeyHistory history = history();
         Authority authority = new Authority(
@@ -84,7 +82,12 @@ public record Secrets(Path folder) {
                 requireNamesThatTheApiTakes(node.node());
             }
             keys.write(history.keysOf(node.node()));
-            if (renewTls || !Files.exists(keys.certificateFile())) {
+            if (renewTls
+                    || !Files.exists(keys.certificateFile())
+                    || authority.hasOutgrown(
+                            Files.readString(keys.certificateFile(), ISO_8859_1),
+                            node.advertisedIp(),
+                            node.hostNames())) {
                 keys.write(authority.issue(node.name(), node.advertisedIp(), node.hostNames()));
             }
         }

@@ -205,7 +205,7 @@ class RunningNodeTest {
         String unaddressed = token("", Claims.Access.ADMIN);
         SafeFiles.writePublic(dir.jwksFile(), dir.minter().jwks().replace("\"kty\"", "\"aud\":\"relay\",\"kty\""));
 
-        dir.rotateTokenKey();
+        dir.tokenKeys().rotate();
 
         JwksTokens tokens = new JwksTokens(Files.readString(dir.jwksFile()));
         long nowMs = System.currentTimeMillis();
@@ -219,8 +219,8 @@ class RunningNodeTest {
         String old = token("final", Claims.Access.LISTENER);
         start("one", "two");
         stop();
-        dir.rotateTokenKey();
-        dir.trustOnlyNewestTokenKey();
+        dir.tokenKeys().rotate();
+        dir.tokenKeys().retire();
         long nowMs = System.currentTimeMillis();
         String forged = new Minter(SigningKey.generate(new SecureRandom()))
                 .mint(new Claims("ann", "final", Claims.Access.LISTENER, nowMs, nowMs));
@@ -244,13 +244,13 @@ class RunningNodeTest {
         start("one", "two");
         String old = token("", Claims.Access.ADMIN);
 
-        dir.rotateTokenKey();
+        dir.tokenKeys().rotate();
         dir.issueKeys(true);
         String fresh = token("", Claims.Access.ADMIN);
         await(() -> isAccepted(fresh));
         assertThat(isAccepted(old)).isTrue();
 
-        dir.trustOnlyNewestTokenKey();
+        dir.tokenKeys().retire();
         await(() -> !isAccepted(old));
         assertThat(isAccepted(fresh)).isTrue();
 

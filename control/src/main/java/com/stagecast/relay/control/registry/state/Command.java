@@ -53,8 +53,11 @@ public sealed interface Command {
     /** No broker can get a lease any more from the voters that were replaced at this version. */
     record Retire(Lane lane, long version) implements Command {}
 
-    /** A webhook's receiver has taken the events up to this one. */
+    /** A webhook's receiver has taken the events up to this one. Only older logs hold it. */
     record Delivered(String webhook, long event) implements Command {}
+
+    /** The same, and how many events its next post holds. */
+    record TurnPage(String webhook, long event, int nextEvents) implements Command {}
 
     /** A speaker has connected, or is lost. */
     record Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) implements Command {}
@@ -112,6 +115,8 @@ public sealed interface Command {
             case Reinstate(RemovedParticipant removed) -> Entry.write(out.u8(40), removed);
             case CarryOver(String room, RemovedParticipant removed) ->
                 Entry.write(out.u8(41).text(room), removed);
+            case TurnPage(String webhook, long event, int nextEvents) ->
+                out.u8(60).text(webhook).varint(event).varint(nextEvents);
             case Delivered(String webhook, long event) ->
                 out.u8(9).text(webhook).varint(event);
         }
@@ -134,6 +139,7 @@ public sealed interface Command {
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
+            case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             default -> throw new MalformedException("unknown registry command");
         };
     }

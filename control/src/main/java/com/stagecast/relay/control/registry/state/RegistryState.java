@@ -193,7 +193,8 @@ public final class RegistryState implements ReplicatedState {
                 events.snapshot(),
                 Snapshot.of(webhooks.snapshot()),
                 speakers.snapshot(),
-                events.snapshotOfGaps()));
+                events.snapshotOfGaps(),
+                Snapshot.of(webhooks.snapshotOfPages())));
     }
 
     @Override
@@ -210,6 +211,7 @@ public final class RegistryState implements ReplicatedState {
             webhooks.restore(in);
             speakers.restore(in);
             events.restoreGaps(in);
+            webhooks.restorePages(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -244,7 +246,9 @@ public final class RegistryState implements ReplicatedState {
                 formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
             case Command.Reinstate(RemovedParticipant removed) -> rooms.reinstate(removed);
             case Command.CarryOver(String room, RemovedParticipant removed) -> rooms.carryOver(room, removed);
-            case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event);
+            case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event, 1);
+            case Command.TurnPage(String webhook, long event, int nextEvents) ->
+                webhooks.delivered(webhook, event, nextEvents);
         }
     }
 

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,8 +16,20 @@ public final class Webhooks {
 
     private final SortedMap<String, Hook> byName = new TreeMap<>();
 
-    /** Its secret derives from {@code salt} and a key of the registry, so the log and its backups hold no secret. */
-    public record Hook(String name, String url, long salt, long delivered) {}
+    /**
+     * Its secret derives from {@code salt} and a key of the registry, so the log and its backups hold no secret.
+     *
+     * @param pageEvents how many events its next post holds: those that waited when the last was taken, or else the first to come
+     */
+    public record Hook(String name, String url, long salt, long delivered, int pageEvents) {
+        private Hook at(long newDelivered, int newPageEvents) {
+            return new Hook(name, url, salt, newDelivered, newPageEvents);
+        }
+    }
+
+    public Hook named(String name) {
+        return Objects.requireNonNull(byName.get(name));
+    }
 
     public List<Hook> all() {
         return List.copyOf(byName.values());
@@ -28,7 +41,9 @@ public final class Webhooks {
             throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX + " webhooks already");
         }
         byName.merge(
-                name, new Hook(name, url, salt, lastEvent), (old, _) -> new Hook(name, url, old.salt, old.delivered));
+                name,
+                new Hook(name, url, salt, lastEvent, 1),
+                (old, _) -> new Hook(name, url, old.salt, old.delivered, old.pageEvents));
     }
 
     void remove(String name) {
@@ -37,8 +52,8 @@ public final class Webhooks {
         }
     }
 
-    void delivered(String name, long event) {
-        byName.computeIfPresent(name, (_, old) -> new Hook(name, old.url, old.salt, Math.max(old.delivered, event)));
+    void delivered(String name, long event, int nextEvents) {
+        byName.computeIfPresent(name, (_, old) -> event > old.delivered ? old.at(event, nextEvents) : old);
     }
 
     Consumer<Writer> snapshot() {
@@ -50,6 +65,20 @@ public final class Webhooks {
 
     void restore(Reader in) {
         byName.clear();
-        in.list(r -> new Hook(r.text(), r.text(), r.u64(), r.varint())).forEach(hook -> byName.put(hook.name, hook));
+        in.list(r -> new Hook(r.text(), r.text(), r.u64(), r.varint(), 1)).forEach(hook -> byName.put(hook.name, hook));
+    }
+
+    /** A part of its own, which older snapshots lack. */
+    Consumer<Writer> snapshotOfPages() {
+        List<Hook> longer = all().stream().filter(hook -> hook.pageEvents > 1).toList();
+        return out -> out.list(longer, (w, hook) -> w.text(hook.name).varint(hook.pageEvents));
+    }
+
+    void restorePages(Reader in) {
+        for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {
+            String name = in.text();
+            int events = in.count();
+            byName.computeIfPresent(name, (_, hook) -> hook.at(hook.delivered, events));
+        }
     }
 }

@@ -119,6 +119,17 @@ class RegistryStateTest {
     }
 
     @Test
+    void theFirstWordOnAWebhooksNextPageStandsAcrossASnapshot() throws IOException {
+        state.apply(Command.toLogEntry(List.of(
+                call(new Write.PutWebhook("pages", "http://backend.example/hook")),
+                new Command.TurnPage("pages", 1000, 7),
+                new Command.TurnPage("pages", 1000, 9))));
+
+        assertThat(restored(bytesOf(state.snapshot())).webhooks().named("pages").pageEvents())
+                .isEqualTo(7);
+    }
+
+    @Test
     void keepsASnapshotAsItWasWhileCommandsGoOn() throws IOException {
         ReplicatedState.Snapshot snapshot = state.snapshot();
         byte[] before = bytesOf(snapshot);
@@ -298,7 +309,7 @@ class RegistryStateTest {
 
         assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
         // The lists that have been appended since are empty here.
-        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 2);
+        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 3);
         assertThat(bytesOf(state.snapshot())).isEqualTo(grown);
         assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
         assertThat(restored(fixture("snapshot-1.bin"))

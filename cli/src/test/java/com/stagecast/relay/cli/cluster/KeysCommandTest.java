@@ -1,0 +1,75 @@
+package com.stagecast.relay.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.local.Jvm;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class KeysCommandTest {
+    @TempDir
+    Path folder;
+
+    private ClusterDir dir;
+
+    @BeforeEach
+    void create() throws IOException {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(7400, 10)
+                .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER));
+        dir = ClusterDir.create(
+                folder,
+                new ClusterFile(layout.nodes().stream().map(NodeConfig::of).toList()));
+    }
+
+    @Test
+    void waitsForAnotherCommandAndKeepsItsRevocation() throws Exception {
+        Process second;
+        try (FileChannel first = FileChannel.open(folder.resolve(".keys.lock"), CREATE, WRITE)) {
+            var _ = first.lock();
+            var read = dir.keyHistory();
+            second = keys("revoke", "two");
+            second.waitFor(4, TimeUnit.SECONDS);
+            dir.changeKeys(read.revoke("one"));
+        }
+
+        assertThat(second.waitFor()).isZero();
+        assertThat(dir.keyHistory().revocations()).containsExactly("one", "two");
+    }
+
+    @Test
+    void aStepThatFailsIsNotRecorded() throws Exception {
+        Files.writeString(dir.clusterFile(), "seatz = 5\n", APPEND);
+
+        assertThat(keys("rotate-cluster", "add").waitFor()).isNotZero();
+        assertThat(dir.keyHistory().serial()).isZero();
+    }
+
+    private Process keys(String command, String argument) throws IOException {
+        return Jvm.LIGHT
+                .running(Main.class)
+                .builder("keys", command, argument, "--dir", folder.toString())
+                .start();
+    }
+}

@@ -1,0 +1,115 @@
+package com.stagecast.relay.server.keys;
+
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Replaces the cluster's own token key in a key set that may also hold a backend's or an identity provider's. Those are
+ * the operator's to take out, and no set is written that a node would refuse.
+ */
+public record TokenKeyFiles(Path jwks, Secrets secrets) {
+    /** The ids of the keys that went, and of those that stay beside the cluster's own. */
+    public record Retirement(List<String> retired, List<String> others) {}
+
+    /** Makes a new key, which is trusted before it is used. */
+    public void rotate() throws IOException {
+        Minter next = new Minter(SigningKey.generate(new SecureRandom()));
+        List<Map<String, Object>> keys = new ArrayList<>(read());
+        keys.add(keyOf(next));
+        List<String> replaced = new ArrayList<>(replaced());
+        replaced.add(publicPart(keyOf(secrets.minter())));
+        try {
+            write(keys);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(e.getMessage() + ". 'stagecast keys retire-tokens' makes room", e);
+        }
+        SafeFiles.writePublic(replacedFile(), String.join("\n", replaced) + "\n");
+        SafeFiles.writeSecret(secrets.tokenKeyFile(), next.privateJwk() + "\n");
+    }
+
+    /** Stops trusting the keys that {@link #rotate} has replaced. */
+    public Retirement retire() throws IOException {
+        String own = publicPart(keyOf(secrets.minter()));
+        List<String> replaced = replaced();
+        List<Map<String, Object>> kept = new ArrayList<>();
+        List<String> retired = new ArrayList<>();
+        List<String> others = new ArrayList<>();
+        for (Map<String, Object> key : read()) {
+            String id = String.valueOf(key.getOrDefault("kid", "one with no kid"));
+            if (publicPart(key).equals(own)) {
+                kept.add(key);
+            } else if (replaced.contains(publicPart(key))) {
+                retired.add(id);
+            } else {
+                kept.add(key);
+                others.add(id);
+            }
+        }
+        if (retired.isEmpty() && !others.isEmpty()) {
+            throw new IllegalArgumentException("no key in " + jwks + " is known to have been replaced by 'keys"
+                    + " rotate-token', so none was retired. Beside the cluster's own it has "
+                    + String.join(", ", others)
+                    + ": to stop trusting one, take it out of that file");
+        }
+        write(kept);
+        return new Retirement(retired, others);
+    }
+
+    /** Throws {@link IllegalArgumentException} if no node could start with the set. */
+    public void check() throws IOException {
+        check(Files.readString(jwks));
+    }
+
+    private void check(String set) {
+        try {
+            var _ = new JwksTokens(set);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("nodes would refuse " + jwks + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void write(List<Map<String, Object>> keys) throws IOException {
+        String set = JSONObjectUtils.toJSONString(Map.of("keys", keys));
+        check(set);
+        SafeFiles.writePublic(jwks, set + "\n");
+    }
+
+    private List<Map<String, Object>> read() throws IOException {
+        return parse(Files.readString(jwks));
+    }
+
+    private Map<String, Object> keyOf(Minter minter) {
+        return parse(minter.jwks()).getFirst();
+    }
+
+    private List<Map<String, Object>> parse(String set) {
+        try {
+            return JwksTokens.membersOfKeys(set);
+        } catch (ParseException e) {
+            throw new IllegalArgumentException(jwks + " is not a JSON Web Key Set: " + e.getMessage(), e);
+        }
+    }
+
+    private List<String> replaced() throws IOException {
+        return Files.exists(replacedFile()) ? Files.readAllLines(replacedFile()) : List.of();
+    }
+
+    /** The public parts of the keys that the cluster has minted with before. */
+    private Path replacedFile() {
+        return secrets.folder().resolve("token.history");
+    }
+
+    private static String publicPart(Map<String, Object> key) {
+        return String.valueOf(key.get("x"));
+    }
+}

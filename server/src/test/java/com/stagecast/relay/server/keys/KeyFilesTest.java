@@ -1,0 +1,202 @@
+package com.stagecast.relay.server.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringReader;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import java.util.Random;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyFilesTest {
+    @TempDir
+    Path folder;
+
+    private final Minter backend = new Minter(SigningKey.generate(new Random(1)));
+    private ClusterDir dir;
+
+    @BeforeEach
+    void create() throws IOException {
+        dir = ClusterDir.create(folder, at("192.0.2.1"));
+    }
+
+    @Test
+    void retiresTheKeysThatWereReplacedAndNeverTheBackends() throws IOException {
+        Minter old = dir.minter();
+        trustTheBackend();
+        dir.tokenKeys().rotate();
+
+        assertThat(dir.tokenKeys().retire().others()).hasSize(1);
+
+        assertThat(List.of(dir.minter(), backend)).allMatch(this::isTrusted);
+        assertThat(isTrusted(old)).isFalse();
+    }
+
+    @Test
+    void refusesToGuessWhichKeyIsOld() throws IOException {
+        trustTheBackend();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> dir.tokenKeys().retire())
+                .withMessageContaining("none was retired");
+        assertThat(List.of(dir.minter(), backend)).allMatch(this::isTrusted);
+    }
+
+    @Test
+    void refusesANinthKeyAndChangesNothing() throws IOException {
+        for (int i = 0; i < 7; i++) {
+            dir.tokenKeys().rotate();
+        }
+        String eighth = dir.minter().jwks();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> dir.tokenKeys().rotate())
+                .withMessageContaining("retire-tokens");
+        assertThat(dir.minter().jwks()).isEqualTo(eighth);
+        assertThat(isTrusted(dir.minter())).isTrue();
+        assertThat(dir.tokenKeys().retire().retired()).hasSize(7);
+    }
+
+    @Test
+    void renewsItsOwnCertificateWhenTheAddressChangesAndLeavesAnothersAlone() throws Exception {
+        Path certificate = dir.keys("one").certificateFile();
+        String first = Files.readString(certificate);
+        dir.issueKeys(false);
+        assertThat(certificate).hasContent(first);
+
+        ClusterDir.create(folder, at("192.0.2.2"));
+        try (InputStream in = Files.newInputStream(certificate)) {
+            var renewed =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+            assertThat(renewed.getSubjectAlternativeNames()).containsExactly(List.of(7, "192.0.2.2"));
+        }
+
+        String foreign = new Authority(Authority.generate())
+                .issue("one", InetAddress.ofLiteral("192.0.2.9"), List.of())
+                .certificate();
+        Files.writeString(certificate, foreign);
+        dir.issueKeys(false);
+        assertThat(certificate).hasContent(foreign);
+    }
+
+    @Test
+    void namesItsAuthorityAsThatNamesItself() throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(256);
+        KeyPair pair = generator.generateKeyPair();
+        X500Name name = new X500Name("CN=Our own");
+        byte[] identifier = {1, 2, 3};
+        X509CertificateHolder own = new JcaX509v3CertificateBuilder(
+                        name,
+                        BigInteger.ONE,
+                        Date.from(Instant.EPOCH),
+                        Date.from(Instant.now()),
+                        name,
+                        pair.getPublic())
+                .addExtension(Extension.subjectKeyIdentifier, false, new SubjectKeyIdentifier(identifier))
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()));
+        Authority authority = new Authority(new Authority.Pem(
+                pem("CERTIFICATE", own.getEncoded()),
+                pem("PRIVATE KEY", pair.getPrivate().getEncoded())));
+
+        String issued = authority
+                .issue("one", InetAddress.getLoopbackAddress(), List.of())
+                .certificate();
+
+        var read = (X509CertificateHolder) new PEMParser(new StringReader(issued)).readObject();
+        assertThat(AuthorityKeyIdentifier.fromExtensions(read.getExtensions()))
+                .isEqualTo(new AuthorityKeyIdentifier(identifier));
+    }
+
+    @Test
+    void anAuthorityWithAnothersKeyReplacesNoCertificate() throws IOException {
+        String before = Files.readString(dir.keys("one").certificateFile());
+        Files.writeString(
+                dir.secrets().folder().resolve("authority.pem"),
+                Authority.generate().certificate());
+
+        assertThatIOException().isThrownBy(() -> dir.issueKeys(true)).withMessageContaining("not the key of");
+        assertThat(dir.keys("one").certificateFile()).hasContent(before);
+    }
+
+    @Test
+    void syncsTheFoldersThatNameAKey() throws IOException {
+        Path events = folder.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            SafeFiles.writeSecret(folder.resolve("new/secret"), "text");
+            recording.dump(events);
+        }
+
+        assertThat(RecordingFile.readAllEvents(events))
+                .extracting(event -> event.getString("path"))
+                .contains(folder.toString(), folder.resolve("new").toString());
+    }
+
+    private static String pem(String kind, byte[] bytes) {
+        return "-----BEGIN %s-----\n%s\n-----END %1$s-----\n"
+                .formatted(kind, Base64.getMimeEncoder().encodeToString(bytes));
+    }
+
+    private void trustTheBackend() throws IOException {
+        String own = Files.readString(dir.jwksFile()).replace("{\"keys\":[", "");
+        Files.writeString(dir.jwksFile(), backend.jwks().replace("]}", ",") + own);
+    }
+
+    private boolean isTrusted(Minter minter) {
+        try {
+            return new JwksTokens(Files.readString(dir.jwksFile()))
+                    .accepts(minter.mint(new Claims("ann", "", Claims.Access.ADMIN, 0, 1000)), 0);
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static ClusterFile at(String ip) {
+        InetAddress host = InetAddress.ofLiteral(ip);
+        return new ClusterFile(new Layout(7400, 10)
+                        .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                        .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER))
+                        .nodes()
+                        .stream()
+                        .map(NodeConfig::of)
+                        .toList());
+    }
+}
