@@ -11,8 +11,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,9 +30,6 @@ import picocli.CommandLine.Spec;
             "    -flush_packets 1 -f ogg - | stagecast speak --room final --live -"
         })
 public final class SpeakCommand implements Callable<Integer> {
-    /** Input that is later than this has paused. Less is jitter, and is made up for. */
-    private static final Duration MAX_LAG = Duration.ofMillis(100);
-
     /** Time for the last frames to be sent again if they were lost. */
     private static final Duration LINGER = Duration.ofMillis(300);
 
@@ -45,7 +42,7 @@ public final class SpeakCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "An Ogg Opus file, or - for standard input.")
     private String file = "";
 
-    @Option(names = "--live", description = "Skip what a pipe has gathered while waiting for the floor.")
+    @Option(names = "--live", description = "Keep up with a live source: skip whatever has waited in the pipe.")
     private boolean live;
 
     @Override
@@ -88,31 +85,30 @@ public final class SpeakCommand implements Callable<Integer> {
         Floor floor = new Floor();
         long packets = 0;
         long spokenUs = 0;
+        long skippedUs = 0;
+        Pacing pacing = live ? new Pacing.Live(System::nanoTime) : new Pacing.Recorded();
         try (Speaker speaker = Speaker.connect(join.url(), join.token(Claims.Access.SPEAKER, "caster"), floor)) {
-            long originNs = 0;
-            boolean flowing = false;
             for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
                 long startNs = packet.startUs() * 1000;
-                if (flowing) {
-                    TimeUnit.NANOSECONDS.sleep(originNs + startNs - System.nanoTime());
-                }
-                if (!floor.isHeld()) {
-                    flowing = false;
+                OptionalLong captureNs = pacing.await(startNs);
+                if (captureNs.isPresent() && !floor.isHeld()) {
                     floor.await(patience, progress);
+                    pacing.onResumed();
+                    captureNs = pacing.await(startNs);
                 }
-                if (!flowing && live && in.available() > 0) {
+                if (captureNs.isEmpty()) {
+                    skippedUs += packet.durationUs();
                     continue;
                 }
-                if (!flowing || System.nanoTime() - (originNs + startNs) > MAX_LAG.toNanos()) {
-                    originNs = System.nanoTime() - startNs;
-                    flowing = true;
-                }
-                speaker.send(packet.bytes(), packet.durationUs(), originNs + startNs);
+                speaker.send(packet.bytes(), packet.durationUs(), captureNs.getAsLong());
                 packets++;
                 spokenUs += packet.durationUs();
             }
             Thread.sleep(LINGER);
         }
         progress.printf("Spoke %.2f s in %d packets.%n", spokenUs / 1e6, packets);
+        if (skippedUs > 0) {
+            progress.printf("Skipped %.2f s that was not known to be fresh.%n", skippedUs / 1e6);
+        }
     }
 }

@@ -1,0 +1,85 @@
+package com.stagecast.relay.cli.audio;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ten seconds of a live source, in packets of 20 ms. */
+class PacingTest {
+    private static final int PACKETS = 500;
+
+    private final List<Sent> sent = new ArrayList<>();
+    private long nowNs;
+    private final Pacing.Live pacing = new Pacing.Live(() -> nowNs);
+
+    /** {@code errorMs} is how much fresher it is said to be than it is. */
+    private record Sent(int number, long errorMs) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 500, 3000})
+    void aBacklogKeepsItsAge(int stallMs) {
+        play(i -> 20L * i, i -> i < 100 ? 20L * i : Math.max(20L * i, 2000 + stallMs));
+
+        assertTrueToTheEnd(PACKETS - 10 - Math.max(0, stallMs - 380) / 20);
+    }
+
+    @Test
+    void whatPiledUpBeforeTheStartIsSkippedEvenIfItTrickles() {
+        play(i -> 20L * i, i -> Math.max(20L * i, 3000 + 5L * i));
+
+        assertTrueToTheEnd(280);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {19_800, 20_200})
+    void aClockThatIsOffNeitherFallsBehindNorLosesAudio(int packetUs) {
+        play(i -> i * packetUs / 1000, i -> i * packetUs / 1000);
+
+        assertTrueToTheEnd(PACKETS - 12);
+    }
+
+    @Test
+    void aSourceThatPausesIsHeardAgain() {
+        IntToLongFunction capturedMs = i -> 20L * i + (i < 100 ? 0 : 5000);
+        play(capturedMs, capturedMs);
+
+        assertTrueToTheEnd(PACKETS - 20);
+    }
+
+    @Test
+    void aSourceThatSendsInClumpsLosesNothingAfterItsStart() {
+        play(i -> 20L * i, i -> 80L * (i / 4) + 60);
+
+        assertTrueToTheEnd(PACKETS - 20);
+    }
+
+    @Test
+    void whatWasSaidBeforeTheFloorCameIsSkipped() {
+        play(i -> 20L * i, i -> 20L * i);
+        nowNs += 200 * MS;
+        pacing.onResumed();
+
+        assertThat(pacing.await(PACKETS * 20 * MS)).isEmpty();
+    }
+
+    private void play(IntToLongFunction capturedMs, IntToLongFunction readMs) {
+        for (int i = 0; i < PACKETS; i++) {
+            int number = i;
+            nowNs = readMs.applyAsLong(i) * MS;
+            pacing.await(i * 20 * MS)
+                    .ifPresent(
+                            captureNs -> sent.add(new Sent(number, captureNs / MS - capturedMs.applyAsLong(number))));
+        }
+    }
+
+    private void assertTrueToTheEnd(int leastSent) {
+        assertThat(sent).hasSizeGreaterThanOrEqualTo(leastSent).allMatch(packet -> packet.errorMs() <= 20);
+        assertThat(sent.getLast().number()).isEqualTo(PACKETS - 1);
+    }
+}
