@@ -17,6 +17,12 @@ final class OpusFilter {
     /** Opus's own comfort noise is no longer than this, and neither is a bare noise level. */
     private static final int LONGEST_EMPTY_BYTES = 2;
 
+    /** DTMF and noise levels are a few bytes, and come further apart than this. Opus that does has more to say. */
+    private static final int SPARSE_ABOVE_US = 20_000;
+
+    /** 3 kbit/s, which is half of the least that Opus encodes at. */
+    private static final int MOST_US_PER_BYTE = 2666;
+
     private final Consumer<RtpPacket> opus;
     private final Consumer<RtpPacket> other;
     private final Counter dropped;
@@ -31,6 +37,10 @@ final class OpusFilter {
 
     void offer(RtpPacket packet) {
         int type = packet.header().payloadType();
+        if (packet.payload().length == 0) { // padding, which keeps a path open and says nothing of its type
+            other.accept(packet);
+            return;
+        }
         if (type != opusType) {
             RtpPacket before = lastByType.put(type, packet);
             if (before == null || !showOpus(before, packet)) {
@@ -53,6 +63,7 @@ final class OpusFilter {
         return first.header().payloadType() >= FIRST_UNASSIGNED_TYPE
                 && second.payload().length > LONGEST_EMPTY_BYTES
                 && second.durationUs() > 0
+                && first.durationUs() <= Math.max(SPARSE_ABOVE_US, second.payload().length * MOST_US_PER_BYTE)
                 && Math.abs(second.afterNs(first) - durationNs) < durationNs / 2;
     }
 }

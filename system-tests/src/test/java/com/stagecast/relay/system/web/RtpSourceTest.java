@@ -16,6 +16,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,34 @@ class RtpSourceTest {
         }
 
         assertThat(notOpus).isZero();
+        assertHeardWhole();
+    }
+
+    /** Each of these reads as a packet of Opus that lasts until the next. */
+    @ParameterizedTest
+    @CsvSource({"030a03c0, 120", "070a03c0, 100", "090a03c0, 40", "5101020304050607080910, 80"})
+    void signalsThatComeAtThePaceOfWhatTheyReadAsAreNotRelayed(String payload, int everyMs) {
+        speak(20);
+        for (int i = 0; i < 4; i++) {
+            send(101, timestamp, HexFormat.of().parseHex(payload));
+            timestamp += 48 * everyMs;
+            show.run(everyMs);
+        }
+        speak(20);
+
+        assertThat(notOpus).isZero();
+        assertHeardWhole();
+    }
+
+    @Test
+    void packetsOfPaddingAloneBetweenTheAudioCostNothing() {
+        for (int i = 0; i < 50; i++) {
+            sendOpus(show.cluster.world().nowNs());
+            show.run(10);
+            send(opusType, timestamp, new byte[0]);
+            show.run(10);
+        }
+
         assertHeardWhole();
     }
 
