@@ -26,6 +26,7 @@ public final class Catalog {
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
     private long version;
+    private long heardOfVersion;
     private boolean catchingUp;
     private long weight;
 
@@ -52,9 +53,23 @@ public final class Catalog {
         catchingUp = behind;
     }
 
+    /** The newest version that its role's sources have, or know of. */
+    public long heardOfVersion() {
+        return heardOfVersion;
+    }
+
+    public void setHeardOfVersion(long newest) {
+        heardOfVersion = newest;
+    }
+
+    /** Whether it lacks a version that is known to exist, if only for a moment. */
+    public boolean isBehind() {
+        return version < heardOfVersion;
+    }
+
     /** What to tell a client that names a room which is not here. */
     public Reason whyNoRoom() {
-        return hasCaughtUp() ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
+        return hasCaughtUp() && !isBehind() ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
     }
 
     /** Takes the entry that makes the next version. */

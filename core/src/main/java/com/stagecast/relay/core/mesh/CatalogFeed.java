@@ -81,7 +81,8 @@ public final class CatalogFeed {
         WANT_PAGES,
         PAGE,
         CAPACITY,
-        KEPT_REMOVALS
+        KEPT_REMOVALS,
+        NEWEST
     }
 
     /** What has just changed in the catalog: one entry, or anything at all if that is null. */
@@ -124,6 +125,14 @@ public final class CatalogFeed {
         watchers.add(watcher);
     }
 
+    /**
+     * Calls back with true once the catalog has every version that is known of now, which as a rule is at once, or with
+     * false if that takes too long. Nobody is admitted on an older one. The caller bounds how many wait.
+     */
+    public void whenCurrent(Consumer<Boolean> done) {
+        currency.whenCurrent(env.nowNs(), done);
+    }
+
     /** For the registry: hears of removals that a node still knows, and that its catalog lacked. */
     public void onKeptRemoval(BiConsumer<Link, RemovedParticipant> handler) {
         onKeptRemoval = handler;
@@ -156,7 +165,7 @@ public final class CatalogFeed {
     long onTick(long now) {
         capacities.tend(now);
         keptRemovals.onTick(now);
-        currency.review(now);
+        currency.onTick(now);
         copySource.withdrawIfUnread(now);
         return Math.min(copyReceiver.onTick(now), push(now));
     }
@@ -191,8 +200,14 @@ public final class CatalogFeed {
             return pushAtNs;
         }
         for (Link link : links) {
-            if (!link.isDialed() && link.isUp() && Topology.follows(link.role(), role)) {
+            if (link.isDialed() || !Topology.follows(link.role(), role)) {
+                continue;
+            }
+            if (link.isUp()) {
                 sendEntries(link, pushedVersion);
+            } else {
+                // It may still hear us. It could subscribe to no new room, so it is only told that it is behind.
+                link.send(out.clear().choice(Topic.CATALOG).choice(Kind.NEWEST).varint(catalog.version()));
             }
         }
         pushedVersion = catalog.version();
@@ -240,6 +255,7 @@ public final class CatalogFeed {
                 onEntries(link, in.raw(in.remaining()));
                 takeEarly();
             }
+            case NEWEST -> onClaim(link, in.varint());
             case CAPACITY -> capacities.onMessage(link, in);
             case KEPT_REMOVALS -> {
                 while (in.remaining() > 0) {

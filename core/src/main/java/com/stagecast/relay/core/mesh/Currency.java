@@ -5,7 +5,10 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Decides whether a role's catalog has caught up. It has once it holds all that its sources claim, and one of them has
@@ -20,10 +23,13 @@ final class Currency {
     private final Catalog catalog;
     private final Collection<Link> links;
     private final Counter gauge;
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
     private boolean leads;
     private boolean news;
     private long dueVersion;
     private long dueAtNs;
+
+    private record Waiter(long version, Consumer<Boolean> done) {}
 
     Currency(Env env, Role role, Catalog catalog, Collection<Link> links) {
         this.role = role;
@@ -47,7 +53,28 @@ final class Currency {
         return role == Role.REGISTRY ? link.role() == Role.REGISTRY : Topology.follows(role, link.role());
     }
 
-    void review(long now) {
+    void whenCurrent(long now, Consumer<Boolean> done) {
+        review(now);
+        waiters.add(new Waiter(catalog.heardOfVersion(), done));
+        answerWaiters(now);
+    }
+
+    void onTick(long now) {
+        review(now);
+        answerWaiters(now);
+    }
+
+    private void answerWaiters(long now) {
+        while (!waiters.isEmpty()) {
+            boolean isCurrent = catalog.version() >= Math.min(waiters.element().version(), catalog.heardOfVersion());
+            if (!isCurrent && now < dueAtNs) {
+                return;
+            }
+            waiters.remove().done().accept(isCurrent);
+        }
+    }
+
+    private void review(long now) {
         if (!news) {
             return;
         }
@@ -56,10 +83,11 @@ final class Currency {
         boolean vouched = leads;
         for (Link link : links) {
             if (isSource(link) && link.isUp()) {
-                claimed = Math.max(claimed, link.catalogVersion());
+                claimed = Math.max(claimed, link.newestVersion());
                 vouched |= link.hasCaughtUp();
             }
         }
+        catalog.setHeardOfVersion(claimed);
         long version = catalog.version();
         if (version >= Math.min(dueVersion, claimed)) {
             dueVersion = claimed;

@@ -45,6 +45,7 @@ public final class Link {
     private PeerClock clock = new PeerClock();
     private long heardNs;
     private long catalogVersion;
+    private long heardOfVersion;
     private boolean caughtUp;
     private String build = "";
     private int sessions;
@@ -181,6 +182,7 @@ public final class Link {
         session = newSession;
         clock = new PeerClock();
         catalogVersion = 0;
+        heardOfVersion = 0;
         caughtUp = false;
         sessions++;
         heard();
@@ -199,6 +201,15 @@ public final class Link {
 
     void claims(long version) {
         catalogVersion = version;
+    }
+
+    /** The newest catalog version that the other end has, or has said that it lacks. */
+    long newestVersion() {
+        return Math.max(catalogVersion, heardOfVersion);
+    }
+
+    void hasHeardOf(long version) {
+        heardOfVersion = version;
     }
 
     /** Whether the other end last said that its catalog has caught up. */

@@ -64,6 +64,7 @@ public final class Mesh implements Machine {
     private Map<String, Node> peers = Map.of();
     private boolean nodesChanged = true;
     private boolean saidCaughtUp;
+    private boolean saidBehind;
     private long pingAtNs;
 
     /** Reads one topic's messages. It checks {@link Link#role()} itself, and may throw {@link MalformedException}. */
@@ -156,7 +157,8 @@ public final class Mesh implements Machine {
     public long onTick() {
         long now = env.nowNs();
         long next = feed.onTick(now);
-        if (nodesChanged || now >= pingAtNs || saidCaughtUp != catalog().hasCaughtUp()) {
+        boolean fellBehind = role == Role.BRIDGE && !saidBehind && catalog().isBehind();
+        if (nodesChanged || now >= pingAtNs || saidCaughtUp != catalog().hasCaughtUp() || fellBehind) {
             tendLinks(now);
         }
         next = Math.min(next, pingAtNs);
@@ -252,6 +254,7 @@ public final class Mesh implements Machine {
     private void tendLinks(long now) {
         pingAtNs = now + Link.PING_INTERVAL_NS;
         saidCaughtUp = catalog().hasCaughtUp();
+        saidBehind = catalog().isBehind();
         handshakes.expire();
         if (nodesChanged) {
             nodesChanged = false;
@@ -328,13 +331,15 @@ public final class Mesh implements Machine {
         }
     }
 
+    /** Only a bridge says what it lacks: a voice server has no other source, and hearsay must not go round in a circle. */
     private void ping(Link link) {
         link.send(out.clear()
                 .choice(Topic.PING)
                 .varint(env.nowNs())
                 .varint(catalog().version())
                 .text(Build.VERSION)
-                .bool(catalog().hasCaughtUp()));
+                .bool(catalog().hasCaughtUp())
+                .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0));
     }
 
     private void onPing(Link link, Reader in) {
@@ -342,6 +347,7 @@ public final class Mesh implements Machine {
         feed.onClaim(link, in.varint());
         link.runs(in.text());
         link.claimsCaughtUp(in.bool());
+        link.hasHeardOf(in.varint());
     }
 
     private void onPong(Link link, Reader in) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom) {
     public static final Bearer NOBODY = new Bearer(null, false, 0);
 
+    /** Whoever comes while the catalog is behind. As one from a room newer than the catalog, it is told to try again. */
+    public static final Bearer UNJUDGED = new Bearer(null, false, Long.MAX_VALUE);
+
     /**
      * Costs one signature check for an honest client, and is safe on any thread.
      *

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -18,6 +19,7 @@ public final class Receipts {
 
     private final Env env;
     private final NodeContext context;
+    private final CatalogFeed feed;
     private final CellClock clock;
     private int signing;
 
@@ -30,18 +32,26 @@ public final class Receipts {
     public record Checked(
             Bearer bearer, long token, @Nullable Receipt receipt) {}
 
-    Receipts(NodeContext context, CellClock clock) {
+    Receipts(NodeContext context, CatalogFeed feed, CellClock clock) {
         env = context.env();
         this.context = context;
+        this.feed = feed;
         this.clock = clock;
     }
 
-    /** The receipt may be empty. The caller bounds how many checks it has in flight. */
+    /**
+     * Calls back when the catalog is {@link CatalogFeed#whenCurrent fit to judge} the bearer. The receipt may be empty.
+     * The caller bounds how many checks it has in flight.
+     */
     public void check(String token, byte[] receipt, Consumer<Checked> done) {
         long wallMs = env.wallMs();
         long cellMs = clock.nowMs();
         Checked failed = new Checked(Bearer.NOBODY, 0, null);
-        env.offload(() -> check(token, parse(receipt), wallMs, cellMs), failed, done);
+        env.offload(
+                () -> check(token, parse(receipt), wallMs, cellMs),
+                failed,
+                checked -> feed.whenCurrent(
+                        isCurrent -> done.accept(isCurrent ? checked : new Checked(Bearer.UNJUDGED, 0, null))));
     }
 
     /** Signs for somebody who is here now. A server with too many to sign does not call back. */

@@ -37,7 +37,7 @@ final class Renewals {
         env = context.env();
         this.context = context;
         clock = new CellClock(env, mesh);
-        receipts = new Receipts(context, clock);
+        receipts = new Receipts(context, mesh.feed(), clock);
         replacements = new Replacements(env, mesh, audiences);
     }
 
