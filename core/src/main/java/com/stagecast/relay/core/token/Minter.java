@@ -13,6 +13,7 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import java.util.Locale;
+import java.util.Map;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** Mints EdDSA tokens, as an application's backend would. Safe on any thread. */
@@ -52,8 +53,14 @@ public final class Minter {
 
     /** A token's times are in whole seconds, rounded down. */
     public String mint(Claims claims) {
-        JWTClaimsSet body = new JWTClaimsSet.Builder()
-                .subject(claims.participant())
+        return mint(claims, Map.of());
+    }
+
+    /** With claims that the relay ignores, as an identity provider's tokens have. */
+    public String mint(Claims claims, Map<String, String> others) {
+        JWTClaimsSet.Builder builder = new JWTClaimsSet.Builder();
+        others.forEach(builder::claim);
+        JWTClaimsSet body = builder.subject(claims.participant())
                 .claim("room", claims.room().isEmpty() ? null : claims.room())
                 .claim("role", claims.access().name().toLowerCase(Locale.ROOT))
                 .claim("iat", claims.issuedAtMs() / 1000)

@@ -15,6 +15,8 @@ import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -103,7 +105,7 @@ public final class Ingest {
     private void track(Source source) {
         List<Source> own = sources.stream().filter(source::isSameSpeaker).toList();
         if (own.size() == MAX_SOURCES_EACH) {
-            own.getFirst().end(Reason.REPLACED, 0);
+            Collections.min(own, Comparator.comparing(Source::isOnAir)).end(Reason.REPLACED, 0);
         }
         Counter gauge = env.counters().get("ingest_speakers");
         sources.add(source);

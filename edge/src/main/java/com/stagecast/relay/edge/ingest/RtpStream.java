@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.speak.Aired;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A packet that is behind is placed as that, which may have it dropped further on. If it turns out to have begun a new
  * timeline, it is placed again, so a break costs a short delay and no audio.
+ *
+ * <p>Servers that were given one SSRC are one source to the brokers, yet may be fed by different encoders. A stream that
+ * is not the one on air waits for that one to stop, and then counts on above it.
  */
 final class RtpStream {
     private static final long WRAP = 1 << 16;
@@ -20,18 +24,26 @@ final class RtpStream {
     /** A packet that is further out of line than this was not merely overtaken. */
     private static final long REORDERED_PACKETS = 25;
 
+    /** An encoder that has sent nothing for this long makes way for another. */
+    private static final long STOPPED_NS = 200 * Timing.MS;
+
+    /** Encoders draw their first timestamp at random, out of a day's worth. A twin's is this near to the one on air. */
+    private static final long TWINS_APART_US = 1_000_000;
+
+    private static final long SHORTEST_PACKET_US = 2500;
+
     private final Consumer<Place> sink;
     private final CaptureClock clock = new CaptureClock();
     private final Stragglers stragglers = new Stragglers();
     private @Nullable RtpPacket newest;
     private long highest = -1;
-    private boolean hasMatchedBrokers;
+    private boolean waiting;
     private int afterSkipped = -1;
 
     /** {@code followsBreak} says that nothing before it is worth waiting for. */
     record Place(RtpPacket packet, long count, long captureNs, boolean followsBreak) {
         long mediaUs() {
-            return Opus.microsecondsOf(Integer.toUnsignedLong(packet.header().timestamp()));
+            return mediaUsOf(packet);
         }
     }
 
@@ -39,15 +51,25 @@ final class RtpStream {
         this.sink = sink;
     }
 
-    /** {@code brokersHighest} is the highest count that any twin has had admitted, and negative if there is none. */
-    void offer(RtpPacket packet, long brokersHighest) {
-        long known = Math.max(highest, brokersHighest);
-        long count =
-                known < 0 ? WRAP + packet.header().sequence() : packet.header().indexNear(known);
-        // Once it has been in step with the brokers, to lag behind them is only to be the slower twin.
-        boolean behindBrokers = count < brokersHighest - REORDERED_PACKETS;
-        hasMatchedBrokers |= brokersHighest >= 0 && !behindBrokers;
-        boolean renumbered = count < 0 || reusesNumber(packet, count) || (behindBrokers && !hasMatchedBrokers);
+    /** Whether the last packet was withheld, because another encoder is on air. */
+    boolean isWaiting() {
+        return waiting;
+    }
+
+    void offer(RtpPacket packet, @Nullable Aired aired) {
+        long count = highest < 0
+                ? WRAP + packet.header().sequence()
+                : packet.header().indexNear(highest);
+        boolean renumbered = count < 0 || reusesNumber(packet, count);
+        waiting = false;
+        if (aired != null && isAnothers(aired)) {
+            count = packet.header().indexNear(aired.count());
+            renumbered = false;
+            if (!isTwin(packet, count, aired)) {
+                waiting = aired.stillNs() < STOPPED_NS;
+                count += WRAP; // well clear of the other, should that one come back
+            }
+        }
         long captureNs = clock.date(packet);
 
         if (!renumbered && packet.arrivalNs() - captureNs <= BEHIND_NS) {
@@ -69,6 +91,25 @@ final class RtpStream {
         afterSkipped = (packet.header().sequence() + 1) & 0xffff;
     }
 
+    /** Whether it came through another server, and is ahead of this one. */
+    private boolean isAnothers(Aired aired) {
+        return newest == null
+                || aired.count() > highest
+                || (aired.count() == highest && aired.mediaUs() != mediaUsOf(newest));
+    }
+
+    private static boolean isTwin(RtpPacket packet, long count, Aired aired) {
+        long aheadUs = Opus.microsecondsOf(packet.header().timestamp() - (int) Opus.ticksOf(aired.mediaUs()));
+        long ahead = count - aired.count();
+        return Math.abs(aheadUs) <= TWINS_APART_US
+                && Long.signum(aheadUs) == Long.signum(ahead)
+                && Math.abs(ahead) * SHORTEST_PACKET_US <= Math.abs(aheadUs);
+    }
+
+    private static long mediaUsOf(RtpPacket packet) {
+        return Opus.microsecondsOf(Integer.toUnsignedLong(packet.header().timestamp()));
+    }
+
     private boolean reusesNumber(RtpPacket packet, long count) {
         return newest != null
                 && count <= highest
@@ -84,6 +125,9 @@ final class RtpStream {
     }
 
     private void place(RtpPacket packet, long count, long captureNs, boolean startsOver) {
+        if (waiting) {
+            return;
+        }
         boolean followsSkip = count > highest + 1 && packet.header().sequence() == afterSkipped;
         boolean jumped = clock.hasLeapt() || count > highest + REORDERED_PACKETS;
         if (count > highest) {

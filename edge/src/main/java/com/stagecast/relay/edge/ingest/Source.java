@@ -64,7 +64,15 @@ public final class Source implements Session, SpeakerEvents {
     /** Sends an RTP packet whose payload type is that of Opus. */
     void send(RtpPacket packet) {
         if (durationUs(packet.payload()) > 0) {
-            stream.offer(packet, speaker.newestCount());
+            boolean waited = stream.isWaiting();
+            stream.offer(packet, speaker.aired());
+            if (stream.isWaiting()) {
+                speaker.holdBack();
+                count(null);
+            }
+            if (waited != stream.isWaiting()) {
+                onFloor(speaker.grant());
+            }
         } else {
             skip(packet);
         }
@@ -89,8 +97,8 @@ public final class Source implements Session, SpeakerEvents {
 
     @Override
     public Status status() {
-        return Status.ofSpeaker(
-                owner.room(), owner.participant(), hasLane && speaker.grant() != 0, hasLane && speaker.isYielding());
+        boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
+        return Status.ofSpeaker(owner.room(), owner.participant(), hasLane && onAir, hasLane && yielding);
     }
 
     @Override
@@ -115,13 +123,17 @@ public final class Source implements Session, SpeakerEvents {
 
     @Override
     public void onFloor(long grant) {
-        setOnAir(grant != 0 && !ended);
+        setOnAir(grant != 0 && !stream.isWaiting() && !ended);
         owner.client().onChanged();
     }
 
     @Override
     public void onEnded(Reason reason) {
         end(reason, 0);
+    }
+
+    boolean isOnAir() {
+        return onAir;
     }
 
     boolean isSameSpeaker(Source other) {

@@ -5,6 +5,7 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.sdk.speak.Aired;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -22,8 +23,8 @@ class RtpStreamTest {
         long highest = places.getLast().count();
         places.clear();
 
-        new RtpStream(places::add).offer(packet(200_000, 0), highest - 3);
-        stream.offer(packet(200_000, 20L * 200_000), highest);
+        new RtpStream(places::add).offer(packet(200_000, 0), new Aired(highest - 3, 199_996 * 20_000L, 0));
+        stream.offer(packet(200_000, 20L * 200_000), new Aired(highest, 199_999 * 20_000L, 0));
 
         assertThat(places).extracting(RtpStream.Place::count).containsExactly(highest + 1, highest + 1);
         assertThat(places.getFirst().mediaUs()).isEqualTo(places.getLast().mediaUs());
@@ -32,16 +33,16 @@ class RtpStreamTest {
     @Test
     void theSlowerTwinKeepsItsCounts() {
         for (int i = 0; i < 100; i++) {
-            stream.offer(packet(i, 20L * i + (i < 10 ? 0 : 800)), 65_536 + i + (i < 10 ? 0 : 40));
+            stream.offer(packet(i, 20L * i + (i < 10 ? 0 : 800)), aired(i + (i < 10 ? 0 : 40), 0));
         }
 
-        assertThat(places).allMatch(place -> place.count() == 65_536 + number(place));
+        assertThat(places).hasSizeGreaterThanOrEqualTo(100).allMatch(place -> place.count() == 65_536 + number(place));
     }
 
     @Test
     void aSourceThatBeginsBehindTheBrokersIsCountedAboveThemFromItsFirstPacket() {
         for (int i = 0; i < 10; i++) {
-            stream.offer(packet(i, 20L * i), 65_536 + 20_000);
+            stream.offer(packet(i, 20L * i), aired(20_000, 200));
         }
 
         assertThat(places).hasSize(10).allMatch(place -> place.count() == 2 * 65_536 + number(place));
@@ -95,8 +96,12 @@ class RtpStreamTest {
 
     private void send(int from, int to, IntToLongFunction arrivalMs) {
         for (int i = from; i < to; i++) {
-            stream.offer(packet(i, arrivalMs.applyAsLong(i)), -1);
+            stream.offer(packet(i, arrivalMs.applyAsLong(i)), null);
         }
+    }
+
+    private static Aired aired(int number, long stillMs) {
+        return new Aired(65_536 + number, number * 20_000L, stillMs * MS);
     }
 
     private static int number(RtpStream.Place place) {

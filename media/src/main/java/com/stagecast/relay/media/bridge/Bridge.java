@@ -9,6 +9,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.roll.RollCall;
+import com.stagecast.relay.media.stream.Bookmarks;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.Publisher;
@@ -57,8 +58,10 @@ public final class Bridge implements Machine, FrameSink {
         env = context.env();
         self = context.self();
         mesh = new Mesh(context, Role.BRIDGE);
-        brokers = new Subscriber(env, mesh, Role.BROKER, self.lane(), this::brokerOf, this);
-        voiceServers = new Publisher(env, mesh.catalog(), CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
+        Bookmarks bookmarks = new Bookmarks(mesh);
+        brokers = new Subscriber(env, mesh, bookmarks, Role.BROKER, self.lane(), this::brokerOf, this);
+        voiceServers = new Publisher(
+                env, mesh.catalog(), bookmarks, CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
         voter = new Voter(env, mesh, self.name());
         rollCall = new RollCall(env);
         mesh.on(Topic.ROLL, rollCall::onAnswer);

@@ -50,8 +50,10 @@ public final class Broker implements Machine {
         lease = new Lease(env, mesh, self.lane());
         airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
         witness = new Witness(env, mesh.catalog(), airtime);
-        bridges = new Publisher(env, mesh.catalog(), LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
-        speakers = new Speakers(context, mesh, airtime, this::admit);
+        Numbering numbering = new Numbering(context, mesh);
+        bridges = new Publisher(
+                env, mesh.catalog(), numbering.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
+        speakers = new Speakers(context, mesh, lease, airtime, numbering, this::admit);
         census = new CensusTaker(mesh, speakers);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);

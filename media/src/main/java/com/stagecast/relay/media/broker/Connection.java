@@ -22,28 +22,54 @@ final class Connection {
     final Claims claims;
     final SpeakMessage.Hello hello;
     final Microphone microphone;
+    final long openedNs;
     final PeerClock clock = new PeerClock();
     long heardNs;
     boolean idle;
     boolean rests;
+    boolean defers;
+    long shownBase;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Address onTrial;
     private long trialAskedNs;
     private @Nullable SpeakerPass pass;
+    private boolean sureOfRoom;
 
-    Connection(Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone) {
+    Connection(Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone, long nowNs) {
         this.session = session;
         this.claims = claims;
         this.hello = hello;
-        idle = hello.yields();
+        defers = hello.yields() && hello.defers();
+        idle = defers || (hello.yields() && hello.base() == 0); // until its first ping
         this.microphone = microphone;
+        openedNs = nowNs;
+        heardNs = nowNs;
+    }
+
+    /**
+     * A token only names a room, and a broker that is cut off may take the name for a room that has ended. It can be
+     * sure once the room has outlived a lease that was asked for after the speaker came.
+     */
+    boolean isSureOfRoom() {
+        return sureOfRoom;
+    }
+
+    void confirmRoom() {
+        pass = sureOfRoom ? pass : null;
+        sureOfRoom = true;
+    }
+
+    void onPing(SpeakMessage.Ping ping) {
+        idle = hello.yields() && ping.idle();
+        defers = hello.yields() && ping.defers();
+        rests = ping.rests();
     }
 
     /** For each status, so that the pass is renewed for as long as the speaker is here. */
     byte[] pass(NodeContext context) {
         long wallMs = context.env().wallMs();
         if (pass == null || pass.isDue(wallMs)) {
-            pass = SpeakerPass.issue(context.coreKey(), hello.token(), microphone.room, wallMs);
+            pass = SpeakerPass.issue(context.coreKey(), hello.token(), microphone.room, sureOfRoom, wallMs);
         }
         return pass.toBytes();
     }

@@ -57,6 +57,11 @@ final class Lease {
         return nowNs < untilNs;
     }
 
+    /** Whether the lease was asked for after this moment, so that the catalog has all that its grantors had by then. */
+    boolean isRenewedSince(long ns) {
+        return untilNs - Timing.BROKER_LEASE_NS >= ns;
+    }
+
     void onGrant(Link from, FenceMessage.LeaseGrant grant) {
         if (grant.nonce() > env.nowNs() || from.role() == Role.BROKER) {
             env.counters().dropped("bad_lease").increment();

@@ -6,6 +6,8 @@ import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -16,15 +18,6 @@ final class Microphone {
     /** A source that has sent nothing for this long, not even a ping, no longer keeps another out. */
     private static final long DEAD_AFTER_NS = 300 * Timing.MS;
 
-    /** Clears whatever the last source sent that only the other broker saw. */
-    private static final long BASE_STEP = 1 << 20;
-
-    /**
-     * A broker that has just started knows no earlier base, so bases also follow the wall clock, which outruns any
-     * speaker. A wrong clock can only make this broker's base too low, and then the other broker's is taken.
-     */
-    private static final long BASE_PER_MS = 1024;
-
     final long room;
     final String speaker;
     final List<Connection> connections = new ArrayList<>();
@@ -34,35 +27,72 @@ final class Microphone {
     int silentRolls;
     int rollsToWait;
 
+    private final Numbering numbering;
     private final ReplayWindow admitted = new ReplayWindow();
+    private boolean hasSource;
     private long source;
     private long base;
+    private long newestMediaUs;
     private long bytesSinceRoll;
     private double kbitPerS;
 
-    Microphone(long room, String speaker) {
+    Microphone(long room, String speaker, Numbering numbering) {
         this.room = room;
         this.speaker = speaker;
+        this.numbering = numbering;
+    }
+
+    /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
+    void add(Connection connection) {
+        hasSource &= !connection.defers || connections.stream().anyMatch(this::isLive);
+        connections.add(connection);
     }
 
     /** Makes the connection's source the live one if it may be, and says whether it is. */
-    boolean claim(Connection connection, long itsBase, long nowNs, long wallMs) {
+    boolean claim(Connection connection, long itsBase, long nowNs) {
+        connection.shownBase = itsBase;
         if (!isLive(connection)) {
-            boolean isNewer = itsBase > base || (itsBase == 0 && !connection.hello.yields());
-            if (!isNewer && connections.stream().anyMatch(other -> keepsOut(other, connection, nowNs))) {
+            if (connection.defers || isKeptOut(connection, nowNs)) {
                 return false;
             }
+            hasSource = true;
             source = connection.hello.source();
             long used = Math.max(base, highest());
-            base = itsBase > used ? itsBase : Math.max(used + BASE_STEP, wallMs * BASE_PER_MS);
+            base = itsBase > used ? itsBase : numbering.baseAbove(used);
         }
         base = Math.max(base, itsBase);
         return true;
     }
 
-    /** An idle source gives way to one that has audio. Two idle ones leave things as they are. */
+    boolean isKeptOut(Connection claimant, long nowNs) {
+        return !isLive(claimant)
+                && connections.stream().anyMatch(each -> isLive(each) && keepsOut(each, claimant, nowNs));
+    }
+
+    /**
+     * An application replaces an encoder, and any earlier run of itself. An encoder waits for a source that has audio.
+     * Between equals the higher base wins, which settles it where the two brokers have chosen differently.
+     */
     private boolean keepsOut(Connection holder, Connection claimant, long nowNs) {
-        return isLiveAndHeard(holder, nowNs) && (claimant.idle || !holder.idle);
+        boolean isNewer = claimant.shownBase > base;
+        if (!claimant.hello.yields()) {
+            return !holder.hello.yields() && claimant.shownBase != 0 && !isNewer;
+        }
+        if (!isLiveAndHeard(holder, nowNs)) {
+            return false;
+        }
+        return holder.idle != claimant.idle ? claimant.idle : !holder.hello.yields() || !isNewer;
+    }
+
+    /** The connection to give up for one more: that which has been silent for longest, and the live one last. */
+    Connection leastNeeded() {
+        return Collections.min(connections, Comparator.comparing(this::isLive).thenComparingLong(each -> each.heardNs));
+    }
+
+    /** The live source's base, for frames under this grant. */
+    long baseFor(long grant) {
+        base = grant == 0 ? base : numbering.clearOfEarlier(room, grant, source, base);
+        return base;
     }
 
     /** An idle source is an edge whose encoder sends nothing, which is no sign of the speaker. */
@@ -76,15 +106,16 @@ final class Microphone {
     }
 
     boolean isLive(Connection connection) {
-        return base != 0 && connection.hello.source() == source;
-    }
-
-    long base() {
-        return base;
+        return hasSource && connection.hello.source() == source;
     }
 
     long highest() {
         return admitted.highest();
+    }
+
+    /** That of the frame with the {@link #highest} sequence. */
+    long newestMediaUs() {
+        return newestMediaUs;
     }
 
     /** Speakers repeat frames. Late ones that are new still pass, since the voice servers wait for them. */
@@ -94,6 +125,8 @@ final class Microphone {
 
     void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
+        newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
+        numbering.onAdmitted(room, frame, source, base);
         bytesSinceRoll += frame.payloadBytes();
     }
 

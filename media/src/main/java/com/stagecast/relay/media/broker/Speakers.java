@@ -59,7 +59,11 @@ final class Speakers implements Guests {
     private final NodeContext context;
     private final Env env;
     private final Catalog catalog;
+    private final CatalogFeed feed;
+    private final Lease lease;
     private final Airtime airtime;
+    private final Numbering numbering;
+    private final LongTokens longTokens;
     private final Gate gate;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
@@ -75,13 +79,18 @@ final class Speakers implements Guests {
         boolean admit(long room, String speaker, FrameBuffer frame);
     }
 
-    Speakers(NodeContext context, Mesh mesh, Airtime airtime, Gate gate) {
+    Speakers(NodeContext context, Mesh mesh, Lease lease, Airtime airtime, Numbering numbering, Gate gate) {
         this.context = context;
         this.env = context.env();
         this.catalog = mesh.catalog();
+        this.feed = mesh.feed();
+        this.lease = lease;
         this.airtime = airtime;
+        this.numbering = numbering;
         this.gate = gate;
-        mesh.feed().watch(this::onChange);
+        longTokens = new LongTokens(env);
+        feed.watch(this::onChange);
+        numbering.bookmarks.watch(this::inform);
     }
 
     @Override
@@ -92,21 +101,40 @@ final class Speakers implements Guests {
     @Override
     public void onHello(Acceptor.Hello opened, Consumer<Boolean> onChecked) {
         SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
+        if (hello.tokenBytes() == 0) {
+            check(opened.session(), hello, onChecked);
+        } else if (hello.tokenBytes() <= SpeakMessage.MAX_TOKEN_BYTES) {
+            longTokens.await(opened.session(), hello, whole -> check(opened.session(), whole, onChecked));
+        } else {
+            onChecked.accept(false);
+            refuse(opened.session(), Reason.BAD_TOKEN);
+        }
+    }
+
+    private void check(Session session, SpeakMessage.Hello hello, Consumer<Boolean> onChecked) {
+        if (checking >= MAX_CHECKING) { // only a long token can find it so, and its speaker calls again
+            refuse(session, Reason.OVERLOADED);
+            return;
+        }
         long wallMs = env.wallMs();
         checking++;
-        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), Bearer.NOBODY, check -> {
-            checking--;
-            switch (check.judge(catalog, Claims.Access.SPEAKER)) {
-                case Bearer.Refused(Reason reason) -> {
-                    onChecked.accept(reason != Reason.BAD_TOKEN);
-                    refuse(opened.session(), reason);
-                }
-                case Bearer.Admitted(long room, Claims claims) -> {
-                    onChecked.accept(true);
-                    connect(opened.session(), hello, room, claims);
-                }
-            }
+        env.offload(() -> SpeakerCheck.of(context, hello, wallMs), SpeakerCheck.FAILED, check -> {
+            onChecked.accept(check.bearer().claims() != null);
+            feed.whenCurrent(isCurrent -> judge(session, hello, isCurrent ? check : SpeakerCheck.UNJUDGED));
         });
+    }
+
+    private void judge(Session session, SpeakMessage.Hello hello, SpeakerCheck check) {
+        checking--;
+        switch (check.judge(catalog)) {
+            case Bearer.Refused(Reason reason) -> {
+                // Cut off, this broker may know the name from an ended room, and a removal from that one.
+                boolean inDoubt = reason == Reason.REMOVED && !check.isSureOfRoom() && !lease.isHeld(env.nowNs());
+                refuse(session, inDoubt ? Reason.UNAVAILABLE : reason);
+            }
+            case Bearer.Admitted(long room, Claims claims) ->
+                connect(session, hello, room, claims, check.isSureOfRoom());
+        }
     }
 
     @Override
@@ -115,12 +143,16 @@ final class Speakers implements Guests {
         if (connection != null) {
             inform(connection);
         }
+        longTokens.ask(session);
     }
 
     @Override
     public void onDatagram(Address from, int type, long session, Reader datagram) {
         long now = env.nowNs();
         Connection connection = bySession.get(session);
+        if (connection == null && type == Datagram.SEALED && longTokens.onDatagram(session, datagram)) {
+            return;
+        }
         Reader in = connection == null || type != Datagram.SEALED ? null : connection.session.open(datagram);
         if (connection == null || in == null) {
             env.counters().dropped("unknown_session").increment();
@@ -140,10 +172,10 @@ final class Speakers implements Guests {
             }
             case PING -> {
                 SpeakMessage.Ping ping = SpeakMessage.Ping.read(in);
-                connection.idle = ping.idle();
-                connection.rests = ping.rests();
+                connection.onPing(ping);
                 claim(connection, ping.base(), from);
             }
+            case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
         }
@@ -179,27 +211,28 @@ final class Speakers implements Guests {
         });
     }
 
-    private void connect(Session session, SpeakMessage.Hello hello, long room, Claims claims) {
+    private void connect(Session session, SpeakMessage.Hello hello, long room, Claims claims, boolean sureOfRoom) {
         if (bySession.containsKey(session.id())) {
             // Session numbers travel in the clear, so a hello must not be able to take over another's.
             env.counters().dropped("session_taken").increment();
             return;
         }
         Microphone microphone = byRoom.computeIfAbsent(room, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(claims.participant(), name -> new Microphone(room, name));
+                .computeIfAbsent(claims.participant(), name -> new Microphone(room, name, numbering));
         if (microphone.connections.size() == MAX_CONNECTIONS_EACH) {
-            disconnect(microphone.connections.getFirst());
+            disconnect(microphone.leastNeeded());
         }
-        Connection connection = new Connection(session, claims, hello, microphone);
-        connection.heardNs = env.nowNs();
-        microphone.connections.add(connection);
+        Connection connection = new Connection(session, claims, hello, microphone, env.nowNs());
+        if (sureOfRoom) {
+            connection.confirmRoom();
+        }
+        microphone.add(connection);
         bySession.put(session.id(), connection);
         claim(connection, hello.base(), session.peer());
     }
 
     private void claim(Connection connection, long base, Address from) {
-        boolean live =
-                connection.microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), env.nowNs(), env.wallMs());
+        boolean live = connection.microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), env.nowNs());
         if (live || connection.hello.yields()) {
             inform(connection, from);
         } else {
@@ -254,21 +287,32 @@ final class Speakers implements Guests {
     private void inform(Connection connection, Address to) {
         Microphone microphone = connection.microphone;
         Room room = catalog.room(microphone.room);
-        if (room == null || isRemoved(room.id(), connection.claims)) {
-            end(connection, to, room == null ? Reason.ROOM_ENDED : Reason.REMOVED);
+        if (room == null) {
+            // One that may have meant the next room of that name shows its pass again, and is judged afresh.
+            end(connection, to, connection.isSureOfRoom() ? Reason.ROOM_ENDED : Reason.UNAVAILABLE);
             return;
+        }
+        if (isRemoved(room.id(), connection.claims)) {
+            end(connection, to, Reason.REMOVED);
+            return;
+        }
+        if (lease.isRenewedSince(connection.openedNs)) {
+            connection.confirmRoom();
         }
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),
                 standing.version(),
                 standing.grant(),
-                microphone.isLive(connection) ? microphone.base() : 0,
+                microphone.isLive(connection) ? microphone.baseFor(standing.grant()) : 0,
                 microphone.highest(),
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),
                 connection.pass(context),
-                mayRest(connection));
+                mayRest(connection),
+                room.id(),
+                lease.isHeld(env.nowNs()) && microphone.isKeptOut(connection, env.nowNs()),
+                microphone.newestMediaUs());
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status.askedNs());
     }

@@ -26,8 +26,8 @@ public final class CellFeed {
 
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
         this.mesh = mesh;
-        laneA = new Subscriber(env, mesh, Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), sink);
-        laneB = new Subscriber(env, mesh, Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), sink);
+        laneA = new Subscriber(env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), sink);
+        laneB = new Subscriber(env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), sink);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() != Role.BRIDGE) {
                 throw new MalformedException("frames come from bridges");

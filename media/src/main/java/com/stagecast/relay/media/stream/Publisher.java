@@ -37,6 +37,7 @@ public final class Publisher {
 
     private final Env env;
     private final Catalog catalog;
+    private final Bookmarks bookmarks;
     private final long longestQuietNs;
     private final Supplier<IntCollection> liveSlots;
     private final Demand demand;
@@ -44,6 +45,7 @@ public final class Publisher {
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
     private final List<Outlet> unsent = new ArrayList<>();
     private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
+    private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
     private final Counter framesSent;
     private final Counter datagramsSent;
@@ -82,9 +84,18 @@ public final class Publisher {
     }
 
     /** No subscriber goes longer than {@code longestQuietNs} without a datagram. */
-    public Publisher(Env env, Catalog catalog, long longestQuietNs, Supplier<IntCollection> liveSlots, Demand demand) {
+    public Publisher(
+            Env env,
+            Catalog catalog,
+            Bookmarks bookmarks,
+            long longestQuietNs,
+            Supplier<IntCollection> liveSlots,
+            Demand demand) {
         this.env = env;
         this.catalog = catalog;
+        this.bookmarks = bookmarks;
+        bookmarks.watch(room ->
+                leasesByRoom.getOrDefault(room, List.of()).forEach(lease -> sendBookmark(lease.outlet.link, room)));
         this.longestQuietNs = longestQuietNs;
         this.liveSlots = liveSlots;
         this.demand = demand;
@@ -93,21 +104,38 @@ public final class Publisher {
     }
 
     public void onMessage(Link from, Reader in) {
-        if (StreamMessage.read(in) != StreamMessage.SUBSCRIBE) {
-            throw new MalformedException("only subscriptions travel upstream");
+        switch (StreamMessage.read(in)) {
+            case SUBSCRIBE -> onSubscribe(from, in);
+            case BOOKMARKS -> {
+                while (in.remaining() > 0) {
+                    bookmarks.offer(in.varint(), Bookmark.read(in));
+                }
+            }
+            default -> throw new MalformedException("only subscriptions and bookmarks travel upstream");
         }
+    }
+
+    private void onSubscribe(Link from, Reader in) {
         long now = env.nowNs();
         Outlet outlet = outlets.computeIfAbsent(from, Outlet::new);
         outlet.renewedNs = now;
         pulseAtNs = Math.min(pulseAtNs, pulseDue(outlet));
         while (in.remaining() > 0) {
             long room = in.varint();
+            int digest = in.u16();
             if (catalog.room(room) == null) {
                 env.counters().dropped("unknown_room").increment();
             } else {
                 lease(room, outlet).untilNs = now + LEASE_NS;
+                if (digest != bookmarks.of(room).digest()) {
+                    sendBookmark(from, room);
+                }
             }
         }
+    }
+
+    private void sendBookmark(Link to, long room) {
+        bookmarks.of(room).write(unsentBookmarks.add(to, room));
     }
 
     /** Queues a frame for the room's subscribers. It leaves with the next tick. */
@@ -145,6 +173,7 @@ public final class Publisher {
     public long onTick() {
         long now = env.nowNs();
         rollCalls.flush();
+        unsentBookmarks.flush();
         if (now >= sweepAtNs) {
             sweep(now);
         }
@@ -208,6 +237,7 @@ public final class Publisher {
 
     private void sweep(long now) {
         sweepAtNs = now + SWEEP_INTERVAL_NS;
+        bookmarks.forgetEndedRooms();
         leasesByRoom.long2ObjectEntrySet().removeIf(room -> {
             room.getValue().removeIf(lease -> now >= lease.untilNs);
             if (room.getValue().isEmpty()) {

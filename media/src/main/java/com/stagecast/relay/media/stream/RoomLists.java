@@ -6,7 +6,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Gathers room ids for each neighbour, and sends them in as few messages of one kind as will hold them. */
+/** Gathers rooms for each neighbour, and sends them in as few messages of one kind as will hold them. */
 final class RoomLists {
     private final StreamMessage kind;
     private final Map<Link, Writer> unsent = new LinkedHashMap<>();
@@ -15,12 +15,14 @@ final class RoomLists {
         this.kind = kind;
     }
 
-    void add(Link to, long room) {
+    /** Returns the message, for what else it says of the room: a {@link Bookmark} at most. */
+    Writer add(Link to, long room) {
         Writer message = unsent.computeIfAbsent(to, _ -> kind.start(new Writer()));
-        if (message.varint(room).length() > Datagram.MAX_MESSAGE_BYTES - Long.BYTES - 1) {
+        if (message.length() > Datagram.MAX_MESSAGE_BYTES - Bookmark.MAX_BYTES) {
             to.send(message);
-            unsent.remove(to);
+            kind.start(message);
         }
+        return message.varint(room);
     }
 
     void flush() {

@@ -6,14 +6,16 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** The messages of {@link Topic#STREAM}. Each is a run of its items, up to the end of the datagram. */
 enum StreamMessage {
-    /** Upstream: room ids, each of which starts or renews a subscription. */
+    /** Upstream: room ids, each with the digest of its {@link Bookmark}. Each starts or renews a subscription. */
     SUBSCRIBE,
     /** Downstream: a room id and a frame, for any mix of rooms. */
     FRAMES,
     /** Downstream: how many frames were sent since the last pulse, then the slots whose audio would get through. */
     PULSE,
     /** Downstream: ids of rooms whose floor holder is connected to the broker. */
-    ROLL_CALL;
+    ROLL_CALL,
+    /** Either way: room ids, each with a {@link Bookmark} that the other end does not have. */
+    BOOKMARKS;
 
     static final int HEADER_BYTES = 2;
 

@@ -29,6 +29,7 @@ public final class Subscriber {
 
     private final Env env;
     private final Mesh mesh;
+    private final Bookmarks bookmarks;
     private final Role upstream;
     private final Lane lane;
     private final Router router;
@@ -38,6 +39,7 @@ public final class Subscriber {
     private final LongSet unconfirmed = new LongLinkedOpenHashSet();
     private final Map<Link, SourceHealth> sources = new HashMap<>();
     private final RoomLists requests = new RoomLists(StreamMessage.SUBSCRIBE);
+    private final RoomLists newerBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final FrameBuffer frame = new FrameBuffer();
     private final Counter framesReceived;
     private final Counter expired;
@@ -51,9 +53,16 @@ public final class Subscriber {
         Link sourceOf(Room room);
     }
 
-    public Subscriber(Env env, Mesh mesh, Role upstream, Lane lane, Router router, FrameSink sink) {
+    public Subscriber(
+            Env env, Mesh mesh, Bookmarks bookmarks, Role upstream, Lane lane, Router router, FrameSink sink) {
         this.env = env;
         this.mesh = mesh;
+        this.bookmarks = bookmarks;
+        bookmarks.watch(room -> {
+            if (wanted.contains(room)) {
+                unasked.add(room); // it may have come from a subscriber of ours
+            }
+        });
         this.upstream = upstream;
         this.lane = lane;
         this.router = router;
@@ -112,6 +121,7 @@ public final class Subscriber {
                     sink.onSpeakerPresent(in.varint());
                 }
             }
+            case BOOKMARKS -> onBookmarks(from, in);
             case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
         }
     }
@@ -122,6 +132,7 @@ public final class Subscriber {
             repeatAtNs = now + REPEAT_INTERVAL_NS;
             if (linksChanged() || now >= renewAtNs) {
                 renewAtNs = now + RENEW_INTERVAL_NS;
+                bookmarks.forgetEndedRooms();
                 sources.keySet().retainAll(mesh.links(upstream));
                 subscribe(wanted);
                 unconfirmed.clear();
@@ -164,6 +175,22 @@ public final class Subscriber {
         }
     }
 
+    private void onBookmarks(Link from, Reader in) {
+        while (in.remaining() > 0) {
+            long room = in.varint();
+            Bookmark theirs = Bookmark.read(in);
+            boolean wasAsked = unasked.contains(room);
+            bookmarks.offer(room, theirs);
+            if (!wasAsked) {
+                unasked.remove(room); // the neighbour needs no word of its own bookmark
+            }
+            if (bookmarks.of(room).isAfter(theirs)) {
+                bookmarks.of(room).write(newerBookmarks.add(from, room));
+            }
+        }
+        newerBookmarks.flush();
+    }
+
     /** A neighbour that has restarted has forgotten us, and one that is down may have a stand-in. */
     private boolean linksChanged() {
         long before = linkStates;
@@ -179,7 +206,7 @@ public final class Subscriber {
             Room room = mesh.catalog().room(id);
             Link source = room == null ? null : router.sourceOf(room);
             if (source != null) {
-                requests.add(source, id);
+                requests.add(source, id).u16(bookmarks.of(id).digest());
             }
         });
         requests.flush();

@@ -21,7 +21,17 @@ public enum SpeakMessage {
     /** Speaker to broker. */
     GOODBYE,
     /** Broker to speaker: a reason. The session is over. */
-    REFUSED;
+    REFUSED,
+    /**
+     * Broker to speaker: asks for a token that did not fit in the hello. Speaker to broker: the number of a piece of it,
+     * and that piece.
+     */
+    TOKEN;
+
+    /** A hello has room for this much of a token. A longer one follows in pieces of this size. */
+    public static final int TOKEN_PIECE_BYTES = 1080;
+
+    public static final int MAX_TOKEN_BYTES = 4096;
 
     public Writer start(Writer out) {
         return out.clear().choice(this);
@@ -34,8 +44,19 @@ public enum SpeakMessage {
      * @param source names this run of the application; connections that share it send the same frames
      * @param yields whether it waits while another source of the same speaker is alive, rather than replace that one
      * @param base as in {@link Ping}
+     * @param defers as in {@link Ping}
+     * @param tokenBytes the length of a token that follows in pieces, in place of {@code token}; otherwise 0
      */
-    public record Hello(String token, byte[] pass, long source, boolean yields, long base) {
+    public record Hello(
+            String token, byte[] pass, long source, boolean yields, long base, boolean defers, int tokenBytes) {
+        public Hello(String token, byte[] pass, long source, boolean yields, long base) {
+            this(token, pass, source, yields, base, false, 0);
+        }
+
+        public Hello withToken(String whole) {
+            return new Hello(whole, pass, source, yields, base, defers, 0);
+        }
+
         public byte[] toBytes() {
             return new Writer()
                     .text(token)
@@ -43,11 +64,20 @@ public enum SpeakMessage {
                     .u64(source)
                     .bool(yields)
                     .varint(base)
+                    .bool(defers)
+                    .varint(tokenBytes)
                     .toBytes();
         }
 
         public static Hello read(Reader in) {
-            return new Hello(in.text(), in.bytes(), in.u64(), in.bool(), in.varint());
+            return new Hello(
+                    in.text(),
+                    in.bytes(),
+                    in.u64(),
+                    in.bool(),
+                    in.varint(),
+                    in.remaining() > 0 && in.bool(),
+                    in.remaining() > 0 ? in.count() : 0);
         }
     }
 
@@ -57,19 +87,29 @@ public enum SpeakMessage {
      * @param base the highest that any broker has given this source, or 0
      * @param idle whether this is a yielding source with no audio to send, which keeps no other source out
      * @param rests whether the next may be {@link #REST_NS} away, as a status has allowed
+     * @param defers whether this is a yielding source that must not go live yet, for the other broker may hear a live one
      */
-    public record Ping(long base, boolean idle, boolean rests) {
+    public record Ping(long base, boolean idle, boolean rests, boolean defers) {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 120;
 
+        public Ping(long base, boolean idle, boolean rests) {
+            this(base, idle, rests, false);
+        }
+
         public Writer write(Writer out) {
-            return PING.start(out).varint(base).bool(idle).bool(rests).padTo(BYTES);
+            return PING.start(out)
+                    .varint(base)
+                    .bool(idle)
+                    .bool(rests)
+                    .bool(defers)
+                    .padTo(BYTES);
         }
 
         public static Ping read(Reader in) {
-            Ping ping = new Ping(in.varint(), in.bool(), in.bool());
+            Ping ping = new Ping(in.varint(), in.bool(), in.bool(), in.bool());
             in.skip(BYTES - in.position());
             return ping;
         }
@@ -83,6 +123,9 @@ public enum SpeakMessage {
      * @param base where this source's sequences start, above those of every earlier source; 0 while it must wait
      * @param highest the highest sequence that the broker has admitted from this speaker
      * @param mayRest whether the broker has so many speakers that this one should ping seldom while it is quiet
+     * @param room the id of the room that it is about: of two rooms of one name, the lower has ended
+     * @param keptOut whether this source must wait for another, which this broker hears and can pass on
+     * @param highestMediaUs where the frame with the {@code highest} sequence starts, by which a twin knows it
      */
     public record Status(
             long askedNs,
@@ -93,7 +136,10 @@ public enum SpeakMessage {
             @Nullable Address brokerA,
             @Nullable Address brokerB,
             byte[] pass,
-            boolean mayRest) {
+            boolean mayRest,
+            long room,
+            boolean keptOut,
+            long highestMediaUs) {
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -101,7 +147,12 @@ public enum SpeakMessage {
                     .varint(grant)
                     .varint(base)
                     .varint(highest);
-            return optional(optional(out, brokerA), brokerB).bytes(pass).bool(mayRest);
+            return optional(optional(out, brokerA), brokerB)
+                    .bytes(pass)
+                    .bool(mayRest)
+                    .varint(room)
+                    .bool(keptOut)
+                    .varint(highestMediaUs);
         }
 
         public static Status read(Reader in) {
@@ -114,7 +165,10 @@ public enum SpeakMessage {
                     optional(in),
                     optional(in),
                     in.bytes(),
-                    in.remaining() > 0 && in.bool());
+                    in.bool(),
+                    in.varint(),
+                    in.bool(),
+                    in.varint());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,9 @@ final class BrokerLine {
 
     private final Env env;
     private final Trust trust;
+    private final byte[] token;
     private final Supplier<SpeakMessage.Hello> hello;
+    private final Runnable onNewSession;
     private @Nullable Address broker;
     private @Nullable Session session;
     private @Nullable Dialer dialer;
@@ -33,21 +36,30 @@ final class BrokerLine {
     private boolean rests;
     private long dialAtNs;
 
-    BrokerLine(Env env, Trust trust, Supplier<SpeakMessage.Hello> hello) {
+    BrokerLine(Env env, Trust trust, byte[] token, Supplier<SpeakMessage.Hello> hello, Runnable onNewSession) {
         this.env = env;
         this.trust = trust;
+        this.token = token;
         this.hello = hello;
+        this.onNewSession = onNewSession;
     }
 
-    /** Connects to this broker from now on. */
-    void pointAt(Address address) {
-        if (!address.equals(broker)) {
-            send(SpeakMessage.GOODBYE.start(new Writer()));
+    /** Connects to this broker from now on, and says whether that is a change. */
+    boolean pointAt(Address address) {
+        boolean isNew = !address.equals(broker);
+        if (isNew) {
             broker = address;
-            session = null;
-            dialer = null;
-            dialAtNs = 0;
+            redial();
         }
+        return isNew;
+    }
+
+    /** Hangs up, and calls again with the present hello. */
+    void redial() {
+        send(SpeakMessage.GOODBYE.start(new Writer()));
+        session = null;
+        dialer = null;
+        dialAtNs = 0;
     }
 
     boolean isUp() {
@@ -55,14 +67,14 @@ final class BrokerLine {
     }
 
     /** For each regular turn to ping. A quiet speaker that the broker lets rest skips most of them. */
-    void ping(Writer out, long base, boolean idle, boolean quiet) {
+    void ping(Writer out, long base, boolean idle, boolean defers, boolean quiet) {
         long nowNs = env.nowNs();
         boolean rested = rests;
         rests = quiet && mayRest;
         if (!rested || !rests || !answered || nowNs - pingedNs >= SpeakMessage.Ping.REST_NS) {
             pingedNs = nowNs;
             answered = false;
-            send(new SpeakMessage.Ping(base, idle, rests).write(out));
+            send(new SpeakMessage.Ping(base, idle, rests, defers).write(out));
         }
     }
 
@@ -98,12 +110,33 @@ final class BrokerLine {
         }
         Session candidate = call != null ? call.session() : session;
         Reader message = candidate == null ? null : candidate.open(datagram);
-        if (message != null) {
+        if (candidate != null && message != null) {
+            if (message.peek() == SpeakMessage.TOKEN.ordinal()) {
+                sendToken(candidate);
+                return null;
+            }
+            if (call != null) {
+                onNewSession.run();
+            }
             session = candidate;
             dialer = null;
             upUntilNs = env.nowNs() + DOWN_AFTER_NS + (rests ? SpeakMessage.Ping.REST_NS : 0);
         }
         return message;
+    }
+
+    /** The dialer goes on, so a piece that is lost is asked for again. */
+    private void sendToken(Session to) {
+        for (int from = 0; from < token.length; from += SpeakMessage.TOKEN_PIECE_BYTES) {
+            byte[] piece =
+                    Arrays.copyOfRange(token, from, Math.min(token.length, from + SpeakMessage.TOKEN_PIECE_BYTES));
+            to.send(
+                    env,
+                    SpeakMessage.TOKEN
+                            .start(new Writer())
+                            .u8(from / SpeakMessage.TOKEN_PIECE_BYTES)
+                            .bytes(piece));
+        }
     }
 
     long onTick() {

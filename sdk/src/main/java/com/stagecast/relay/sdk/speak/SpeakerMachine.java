@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +47,16 @@ public final class SpeakerMachine implements Machine {
     private final SleepWatch sleep;
     private final Take take;
     private final boolean yields;
+    private final Place place = new Place();
     private final RecentFrames recent = new RecentFrames();
     private final Writer out = new Writer();
     private byte[] pass = new byte[0];
+    private long room;
     private long version;
     private long grant;
-    private long base;
-    private long highest;
-    private boolean waiting;
     private boolean idle;
     private long offeredNs;
+    private boolean holdsBack;
     private long toldGrant;
     private int toldLanes;
     private long wokeNs;
@@ -68,14 +69,12 @@ public final class SpeakerMachine implements Machine {
     private long refusedNs;
     private boolean ended;
 
-    /** Throws {@link IllegalArgumentException} for a token that names no room. */
+    /** Throws {@link IllegalArgumentException} for a token that names no room, or is too long. */
     public SpeakerMachine(Env env, Relay relay, String token, SpeakerOptions options, SpeakerEvents events) {
         this.env = env;
         this.events = events;
         long source = options.source() != 0 ? options.source() : env.random().nextLong();
-        lines = List.of(
-                new BrokerLine(env, relay.trust(), () -> hello(token, source, options)),
-                new BrokerLine(env, relay.trust(), () -> hello(token, source, options)));
+        lines = List.of(line(0, relay, token, source), line(1, relay, token, source));
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
         yields = options.yields();
@@ -85,12 +84,12 @@ public final class SpeakerMachine implements Machine {
 
     /** The grant that frames are sent under, or 0 without the floor. */
     public long grant() {
-        return waiting || ended ? 0 : grant;
+        return place.isLive() && !ended ? grant : 0;
     }
 
     /** Whether the participant has the floor, and another of its sources is the one that is heard. */
     public boolean isYielding() {
-        return waiting && grant != 0;
+        return place.isKeptOut() && grant != 0;
     }
 
     /** The newest, which stands in for this token for a few minutes. Empty before the first status. */
@@ -103,9 +102,16 @@ public final class SpeakerMachine implements Machine {
         pass = earlierPass.clone();
     }
 
-    /** The highest count that a broker has admitted from this source or a twin of it; negative if there is none. */
-    public long newestCount() {
-        return base == 0 ? -1 : highest - base;
+    /** Null if the brokers have admitted nothing from this source or a twin of it since it last went live. */
+    public @Nullable Aired aired() {
+        return place.aired();
+    }
+
+    /** In place of {@link #send}, for a frame that is withheld while {@link #aired} moves on. That is then watched closely. */
+    public void holdBack() {
+        pingAtNs = holdsBack ? pingAtNs : 0;
+        holdsBack = true;
+        offeredNs = env.nowNs();
     }
 
     /**
@@ -122,15 +128,16 @@ public final class SpeakerMachine implements Machine {
     /** Sends a frame that already has a count and a place on a timeline, as an RTP packet does. */
     public @Nullable Frame send(long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
         Frame.checkFits(payload, durationUs);
-        if (count > Frame.MAX_SEQUENCE - base) {
+        if (count > Frame.MAX_SEQUENCE - place.base()) {
             throw new IllegalArgumentException("a count of " + count + " takes the sequence over 2^53");
         }
         offeredNs = env.nowNs();
+        holdsBack = false;
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
             return null;
         }
-        Frame frame = take.frame(grant, base, count, mediaUs, payload, durationUs, captureNs);
+        Frame frame = take.frame(grant, place.base(), count, mediaUs, payload, durationUs, captureNs);
         recent.add(frame, env.nowNs());
         recent.sendNewest(this::sendToBoth);
         spokenUs += durationUs;
@@ -187,8 +194,11 @@ public final class SpeakerMachine implements Machine {
             // A yielding source is weighed against its twins by its pings, and one that is due at once has news.
             boolean quiet = !yields && pingAtNs != 0 && spokenUs <= QUIET_US;
             spokenUs = 0;
-            pingAtNs = now + (isYielding() && !idle ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
-            lines.forEach(line -> line.ping(out, base, idle, quiet));
+            boolean waits = isPlaced() ? !idle && (holdsBack || isYielding()) : yields && room != 0;
+            pingAtNs = now + (waits ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
+            for (int lane = 0; lane < lines.size(); lane++) {
+                lines.get(lane).ping(out, place.base(), idle, yields && place.defers(lane, now), quiet);
+            }
         }
         if (tailsLeft > 0 && now >= tailAtNs) {
             tailsLeft--;
@@ -196,7 +206,7 @@ public final class SpeakerMachine implements Machine {
             recent.sendNewest(this::sendToBoth);
         }
         int connected = (lines.get(0).isUp() ? 1 : 0) + (lines.get(1).isUp() ? 1 : 0);
-        if (connected != toldLanes) {
+        if (connected != toldLanes && (toldLanes > 0 || isPlaced())) {
             toldLanes = connected;
             events.onLanes(connected);
         }
@@ -209,8 +219,30 @@ public final class SpeakerMachine implements Machine {
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
     }
 
-    private SpeakMessage.Hello hello(String token, long source, SpeakerOptions options) {
-        return new SpeakMessage.Hello(token, pass, source, options.yields(), base);
+    /** Whether the brokers have said if it is this source or another that is heard. */
+    private boolean isPlaced() {
+        return place.isLive() || place.isKeptOut();
+    }
+
+    private BrokerLine line(int lane, Relay relay, String token, long source) {
+        byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length > SpeakMessage.MAX_TOKEN_BYTES) {
+            throw new IllegalArgumentException("a token may have at most " + SpeakMessage.MAX_TOKEN_BYTES + " bytes");
+        }
+        boolean fits = bytes.length <= SpeakMessage.TOKEN_PIECE_BYTES;
+        return new BrokerLine(
+                env,
+                relay.trust(),
+                bytes,
+                () -> new SpeakMessage.Hello(
+                        fits ? token : "",
+                        pass,
+                        source,
+                        yields,
+                        place.base(),
+                        yields && !place.isLive(),
+                        fits ? 0 : bytes.length),
+                () -> place.onNewSession(lane, env.nowNs()));
     }
 
     private void onMessage(BrokerLine line, @Nullable Reader in) {
@@ -229,6 +261,18 @@ public final class SpeakerMachine implements Machine {
     }
 
     private void onStatus(BrokerLine line, SpeakMessage.Status status) {
+        // A broker that is behind may take the token for an ended room of the same name. Its word counts for nothing.
+        if (status.room() < room) {
+            line.onRefused();
+            return;
+        }
+        int lane = lines.indexOf(line);
+        BrokerLine other = lines.get(1 - lane);
+        if (room != 0 && status.room() > room) {
+            other.redial();
+        }
+        room = status.room();
+
         // Once a broker has read our clock again, it would take a frame from before a sleep for a fresh one.
         watchForSleep();
         vouchedFromNs = wokeNs;
@@ -238,10 +282,10 @@ public final class SpeakerMachine implements Machine {
         line.onStatus(status);
         refusal = null;
         pass = status.pass();
-        waiting = status.base() == 0;
-        highest = Math.max(highest, status.highest());
-        if (status.base() > base) {
-            base = status.base();
+        long base = place.base();
+        boolean deferred = yields && place.defers(1 - lane, env.nowNs());
+        place.onStatus(lane, status, other.isUp(), env.nowNs());
+        if (place.base() > base || (deferred && !place.defers(1 - lane, env.nowNs()))) {
             pingAtNs = 0; // the other broker must hear of it
         }
         if (status.version() >= version) {
@@ -256,11 +300,11 @@ public final class SpeakerMachine implements Machine {
     }
 
     private void pointAt(@Nullable Address brokerA, @Nullable Address brokerB) {
-        if (brokerA != null) {
-            lines.get(0).pointAt(brokerA);
+        if (brokerA != null && lines.get(0).pointAt(brokerA)) {
+            place.onNewBroker(0, env.nowNs());
         }
-        if (brokerB != null) {
-            lines.get(1).pointAt(brokerB);
+        if (brokerB != null && lines.get(1).pointAt(brokerB)) {
+            place.onNewBroker(1, env.nowNs());
         }
     }
 

@@ -226,7 +226,7 @@ final class Show {
             Frame sent = skipped == 0
                     ? caster.send(payload.array(), frameUs, casterProcess.nowNs())
                     : caster.send(
-                            caster.newestCount() + skipped,
+                            caster.aired().count() + skipped,
                             last.mediaUs() + frameUs,
                             payload.array(),
                             frameUs,

@@ -25,6 +25,7 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -182,6 +183,10 @@ public final class SimCluster implements Operations {
 
     public String token(Claims claims) {
         return minter.mint(claims);
+    }
+
+    public String token(Claims claims, Map<String, String> others) {
+        return minter.mint(claims, others);
     }
 
     /** Makes one call and runs the world until it is answered. */

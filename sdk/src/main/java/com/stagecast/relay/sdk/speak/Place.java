@@ -1,0 +1,85 @@
+package com.stagecast.relay.sdk.speak;
+
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source's place among those of its participant, going by both brokers. It is live if either says so. One that yields
+ * goes live only when neither hears another, for a broker that is new, paused or cut off hears nobody.
+ */
+final class Place {
+    /** A broker's objection counts for as long as it would itself wait for a silent source. */
+    private static final long OBJECTION_NS = 300 * Timing.MS;
+
+    /** Longer than a dialer's longest pause, so the live source has found a broker that is back as well. */
+    private static final long HEAD_START_NS = 700 * Timing.MS;
+
+    private final Word[] words = {new Word(), new Word()};
+    private long base;
+    private boolean live;
+    private boolean keptOut;
+    private @Nullable Aired aired;
+    private long airedNs;
+
+    /** What one lane's broker last said. */
+    private static final class Word {
+        boolean live;
+        long objectsUntilNs = Long.MIN_VALUE;
+        long newUntilNs = Long.MIN_VALUE;
+    }
+
+    /** The highest that any broker has given this source, or 0. */
+    long base() {
+        return base;
+    }
+
+    boolean isLive() {
+        return live;
+    }
+
+    /** Whether it waits for another source, and not merely for the second broker's word. */
+    boolean isKeptOut() {
+        return keptOut;
+    }
+
+    /** Null if nothing has been admitted under the present base. */
+    @Nullable
+    Aired aired() {
+        return aired;
+    }
+
+    /** A broker that has yet to answer may object. */
+    void onNewBroker(int lane, long nowNs) {
+        words[lane].live = false;
+        words[lane].objectsUntilNs = nowNs + OBJECTION_NS;
+    }
+
+    void onNewSession(int lane, long nowNs) {
+        words[lane].newUntilNs = keptOut ? nowNs + HEAD_START_NS : Long.MIN_VALUE;
+    }
+
+    /** Whether this lane's broker must leave the source waiting, even if it hears no other. */
+    boolean defers(int lane, long nowNs) {
+        return !live && (nowNs < words[1 - lane].objectsUntilNs || nowNs < words[lane].newUntilNs);
+    }
+
+    void onStatus(int lane, SpeakMessage.Status status, boolean isOtherLaneUp, long nowNs) {
+        words[lane].live = status.base() != 0;
+        words[lane].objectsUntilNs = status.keptOut() ? nowNs + OBJECTION_NS : Long.MIN_VALUE;
+        live = words[lane].live || (isOtherLaneUp && words[1 - lane].live);
+        keptOut = !live && (keptOut || status.keptOut());
+        if (status.base() > base) {
+            base = status.base();
+            aired = null;
+        }
+        // While it waits, and until it has spoken under a new base, the highest sequence is another source's.
+        long count = status.base() == base && base != 0 ? status.highest() - base : -1;
+        if (count > (aired == null ? -1 : aired.count())) {
+            aired = new Aired(count, status.highestMediaUs(), 0);
+            airedNs = nowNs;
+        } else if (aired != null) {
+            aired = new Aired(aired.count(), aired.mediaUs(), nowNs - airedNs);
+        }
+    }
+}

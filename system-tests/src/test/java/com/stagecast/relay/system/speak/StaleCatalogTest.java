@@ -1,0 +1,151 @@
+package com.stagecast.relay.system.speak;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A token names its room, and a node whose catalog is behind may know that name from a room that has ended. */
+class StaleCatalogTest {
+    private static final String MUTE_CELL = Layout.cellName(0);
+
+    private final Stage stage = new Stage(7);
+
+    private final class Fan implements ListenerEvents {
+        final List<String> cells = new ArrayList<>();
+        Cause ended;
+        int frames;
+
+        Fan(String token) {
+            SimProcess phone = stage.cluster.client();
+            ListenerOptions options = ListenerOptions.DEFAULT.preferring(MUTE_CELL);
+            phone.run(new ListenerMachine(phone, stage.cluster.relay(), token, options, this));
+        }
+
+        @Override
+        public void onFrame(Frame frame) {
+            frames++;
+        }
+
+        @Override
+        public void onSeated(Seating seating) {
+            cells.add(seating.cell());
+        }
+
+        @Override
+        public void onState(ListenerState state, Cause cause) {
+            ended = state == ListenerState.ENDED ? cause : null;
+        }
+    }
+
+    @Test
+    void aCellThatCannotFetchTheNewRoomSeatsNobodyInTheOldOne() {
+        muteCell();
+        reopen();
+        stage.ann(SpeakerOptions.DEFAULT);
+        Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(2 * SECOND);
+        stage.lost = (_, _) -> false;
+        stage.run(3 * SECOND);
+
+        assertThat(fan.ended).isNull();
+        assertThat(fan.cells).containsExactly(Layout.cellName(1));
+        assertThat(fan.frames).isGreaterThan(150);
+    }
+
+    @Test
+    void aCellThatCannotFetchARemovalDoesNotLetTheParticipantBackIn() {
+        String token = stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER);
+        stage.ann(SpeakerOptions.DEFAULT);
+        muteCell();
+        stage.cluster.ok(new Write.RemoveParticipant(Stage.ROOM, "fan"));
+        Fan fan = new Fan(token);
+        stage.run(3 * SECOND);
+
+        assertThat(fan.cells).isEmpty();
+        assertThat(fan.ended).isEqualTo(Cause.REMOVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBrokerThatWasCutOffDoesNotEndTheSpeakerOfTheNewRoom(boolean staleAnswersFirst) {
+        stage.cluster.ok(new Write.RevokeFloor(Stage.ROOM));
+        Node stale = stage.broker(Lane.A);
+        Set<Address> it = addresses(stale::equals);
+        Set<Address> others = addresses(node -> !node.equals(stale));
+        Set<Address> sound = addresses(stage.broker(Lane.B)::equals);
+        stage.lost =
+                (from, to) -> (it.contains(from) && others.contains(to)) || (others.contains(from) && it.contains(to));
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        Set<Address> slow = staleAnswersFirst ? sound : it;
+        stage.delayNs = (from, to) -> from.equals(ann.device.address()) && slow.contains(to) ? 30 * MS : MS;
+        stage.run(300 * MS);
+        stage.lost = (_, _) -> false;
+        stage.cluster.ok(new Write.GrantFloor(Stage.ROOM, "ann"));
+        Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(3 * SECOND);
+
+        assertThat(ann.ended).isNull();
+        assertThat(ann.lanes).isEqualTo(2);
+        assertThat(fan.frames).isGreaterThan(100);
+    }
+
+    @Test
+    void aSpeakerWhoseOwnRoomEndsDoesNotFollowItsName() {
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(SECOND);
+        reopen();
+        stage.run(SECOND);
+
+        assertThat(ann.ended).isEqualTo(Reason.ROOM_ENDED);
+    }
+
+    /** The cell hears the brokers and the registry, which no longer hear it. */
+    private void muteCell() {
+        new Fan(stage.cluster.token("keeps it fed", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(SECOND);
+        Set<Address> cell = addresses(node -> node.cell().equals(MUTE_CELL));
+        Set<Address> core = addresses(node -> node.cell().isEmpty());
+        stage.lost = (from, to) -> cell.contains(from) && core.contains(to);
+        stage.run(SECOND);
+    }
+
+    private void reopen() {
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.GrantFloor(Stage.ROOM, "ann"));
+    }
+
+    private Set<Address> addresses(Predicate<Node> wanted) {
+        return stage.cluster.layout().nodes().stream()
+                .filter(wanted)
+                .map(node -> node.addressOf(node.roles().getFirst()))
+                .collect(Collectors.toSet());
+    }
+}

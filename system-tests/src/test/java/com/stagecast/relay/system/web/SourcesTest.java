@@ -1,0 +1,185 @@
+package com.stagecast.relay.system.web;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which of the holder's sources is heard, and that one is. */
+class SourcesTest {
+    private static final long HOUR_MS = 3_600_000;
+
+    private final Studio studio;
+
+    SourcesTest() throws IOException {
+        studio = new Studio(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCasterStaysOnAirWhenANewBrokerMeetsTheBackupFirst(boolean comesBack) {
+        Studio.App caster = studio.new App('S', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        studio.new Encoder('B', 1, 2);
+        long sinceNs = studio.now();
+        studio.run(2000);
+        Node broker = studio.broker(Lane.A);
+        studio.cluster.fleet().kill(broker);
+        if (comesBack) {
+            studio.cluster.fleet().start(broker);
+        }
+        studio.run(6000);
+
+        assertThat(caster.ended).isNull();
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("S");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(100);
+    }
+
+    @Test
+    void encodersMayTakeTurnsForEver() {
+        List<Studio.Encoder> encoders = List.of(studio.new Encoder('A', 1, 1), studio.new Encoder('B', 2, 2));
+        studio.run(1000);
+        long sinceNs = studio.now();
+        for (int turn = 0; turn < 60; turn++) {
+            encoders.get(turn % 2).on = false;
+            studio.run(600);
+            encoders.get(turn % 2).on = true;
+            studio.run(600);
+        }
+
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theHolderIsHeardAtNewBrokersAfterOneWithAFastClock(boolean bridgesToo) {
+        speakThroughAFastClock();
+        studio.restart(studio.nodes(Role.BROKER));
+        studio.restart(bridgesToo ? studio.nodes(Role.BRIDGE) : List.of());
+        studio.run(4000);
+
+        assertANewSourceIsHeard();
+    }
+
+    @Test
+    void theHolderIsHeardAfterAFastClockAndARestartOfEveryNodeInTurn() {
+        speakThroughAFastClock();
+        for (Node node : studio.cluster.layout().nodes()) {
+            studio.restart(List.of(node));
+            studio.run(3000);
+        }
+
+        assertANewSourceIsHeard();
+    }
+
+    @Test
+    @KnownIssue("the new source's gap")
+    void theHolderIsHeardAfterAFastClockAndARestartOfEveryNodeAtOnce() {
+        speakThroughAFastClock();
+        studio.restart(studio.cluster.layout().nodes());
+        studio.run(15_000);
+
+        assertANewSourceIsHeard();
+    }
+
+    @Test
+    void aBackupWithTheSameSsrcWaitsAndThenTakesOverAndSoDoesTheFirstAgain() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1234);
+        studio.run(1000);
+        long sinceNs = studio.now();
+        Studio.Encoder backup = studio.new Encoder('B', 2, 1234);
+        studio.run(2000);
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("A");
+
+        main.on = false;
+        studio.run(2000);
+        main.restart();
+        main.on = true;
+        long backNs = studio.now();
+        studio.run(2000);
+        assertThat(studio.sourcesSince(backNs)).isEqualTo("B");
+
+        backup.on = false;
+        studio.run(2000);
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
+    }
+
+    @Test
+    void aBackupThatKeepsCrashingDoesNotPushOutTheSourceOnAir() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1);
+        studio.run(1000);
+        long sinceNs = studio.now();
+        for (int run = 0; run < 12; run++) {
+            studio.new Encoder('B', 1, 2 + run).on = false;
+            studio.run(100);
+        }
+        studio.run(1000);
+
+        assertThat(main.ended).isNull();
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(100);
+    }
+
+    @Test
+    void anOldRunThatWakesWhileTheNewOneStallsDoesNotEndIt() {
+        Studio.App old = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        old.device.pause();
+        Studio.App current = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        long sinceNs = studio.now();
+        current.device.pause();
+        studio.run(350);
+        old.device.resume();
+        studio.run(100);
+        current.device.resume();
+        studio.run(4000);
+
+        assertThat(current.ended).isNull();
+        assertThat(old.ended).isEqualTo(Reason.REPLACED);
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("N");
+    }
+
+    @Test
+    void aCasterWhoStallsIsCoveredByTheBackupAndThenHeardAgain() {
+        Studio.App caster = studio.new App('S', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        studio.new Encoder('B', 1, 2);
+        studio.run(1000);
+        long sinceNs = studio.now();
+        caster.device.pause();
+        studio.run(1000);
+        caster.device.resume();
+        studio.run(3000);
+
+        assertThat(caster.ended).isNull();
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("SB");
+        assertThat(studio.sourcesSince(studio.now() - 2500 * MS)).isEqualTo("S");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
+    }
+
+    private void speakThroughAFastClock() {
+        studio.cluster.node(studio.broker(Lane.A).name()).process().stepWallClock(HOUR_MS / 2);
+        Studio.App before = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(2000);
+        before.device.kill();
+        studio.cluster.node(studio.broker(Lane.A).name()).process().stepWallClock(-HOUR_MS / 2);
+        assertThat(studio.sourcesSince(0)).isEqualTo("O");
+    }
+
+    private void assertANewSourceIsHeard() {
+        long sinceNs = studio.now();
+        studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.run(2000);
+        assertThat(studio.gapMsSince(sinceNs)).as("the new source's gap").isLessThan(500);
+    }
+}
