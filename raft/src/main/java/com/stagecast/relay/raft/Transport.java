@@ -127,7 +127,7 @@ final class Transport implements ServerFactory {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
         LogAppender appender = new Appender(server, leader, follower, impairment, onFault) {
-            /** Ratis casts the server's own, which is a proxy. It asks before any field of an appender is set. */
+            // Ratis casts the server's own, which is a proxy. It asks before any field of an appender is set.
             @Override
             public GrpcServicesImpl getServerRpc() {
                 return services();
