@@ -26,6 +26,7 @@ public final class Intake {
     private int taken;
     private int turnedAway;
     private boolean flooded;
+    private boolean hasLine;
 
     public void onTaken() {
         taken++;
@@ -35,6 +36,12 @@ public final class Intake {
     public void onTurnedAway(boolean withTurn) {
         turnedAway++;
         flooded |= !withTurn;
+        hasLine = true;
+    }
+
+    /** No join is being checked. Until then a line stands, even through a moment in which nobody is turned away. */
+    public void onIdle() {
+        hasLine = turnedAway > 0;
     }
 
     /**
@@ -44,7 +51,7 @@ public final class Intake {
      */
     int offer(int free, int seats) {
         int most = Math.min(free, Math.max(JOINS_A_SECOND, seats / 4));
-        return turnedAway > 0 || share < ALL ? Math.min(most, (taken + 1) * Peers.REPORTS_A_SECOND) : most;
+        return hasLine || share < ALL ? Math.min(most, (taken + 1) * Peers.REPORTS_A_SECOND) : most;
     }
 
     /** Corrects the share by what has happened since the last call. It doubles if nobody was turned away. */

@@ -141,6 +141,9 @@ final class Admission {
 
     /** Moves on the joins that wait for a feed. */
     void step(long nowNs) {
+        if (checking == 0) {
+            roster.peers().intake().onIdle();
+        }
         if (!isFull()) {
             turns.onRoom(nowNs);
         }

@@ -386,7 +386,7 @@ public final class ListenerMachine implements Machine {
             show(ListenerState.LISTENING, Cause.NONE);
         } else if (state == ListenerState.LISTENING && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
             show(ListenerState.RECONNECTING, answers(server, nowNs) ? Cause.NO_FEED : Cause.SERVER_LOST);
-        } else if (seating != null && !answers(server, nowNs) && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
+        } else if (seating != null && isLost(server, nowNs) && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
             show(ListenerState.RECONNECTING, Cause.SERVER_LOST); // before its first audio
         }
         if (state == ListenerState.RECONNECTING) {
@@ -496,6 +496,11 @@ public final class ListenerMachine implements Machine {
 
     private static boolean answers(@Nullable Line line, long nowNs) {
         return line != null && line.hasSaidHello() && nowNs - line.heardNs() < ANSWERED_LATELY_NS;
+    }
+
+    /** One whose audio is blocked on the way is silent between pings too, so it takes a ping with no answer. */
+    private static boolean isLost(@Nullable Line line, long nowNs) {
+        return line == null || (!answers(line, nowNs) && line.unansweredNs(nowNs) >= RECONNECTING_AFTER_NS);
     }
 
     private void onSetback(Cause why, boolean isFinal) {

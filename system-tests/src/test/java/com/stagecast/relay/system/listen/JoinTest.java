@@ -199,9 +199,10 @@ class JoinTest {
         assertThat(show.listed()).isOne();
     }
 
-    @Test
-    void doorsSendFewNewcomersToAServerThatHasALine() {
-        Show show = new Show(Scale.of(1, 2, 4000), 32);
+    @ParameterizedTest
+    @ValueSource(longs = {32, 1, 2})
+    void doorsSendFewNewcomersToAServerThatHasALine(long seed) {
+        Show show = new Show(Scale.of(1, 2, 4000), seed);
         show.seat(200, 20);
         show.nodes(Role.VOICE, 0).getFirst().process().setWorkNs(5 * Timing.MS);
         arrive(show, 400);
@@ -221,9 +222,10 @@ class JoinTest {
         return crowd;
     }
 
-    @Test
-    void aBlockedNetworkIsNamedAndNeverCalledConnected() {
-        Show show = new Show(1, 2, 7);
+    @ParameterizedTest
+    @ValueSource(longs = {7, 2, 5, 8})
+    void aBlockedNetworkIsNamedAndNeverCalledConnected(long seed) {
+        Show show = new Show(1, 2, seed);
         Phone blocked = join(show, show.token("ann"));
         blocked.offline = true;
         show.loses = (_, _, datagram) -> datagram[0] == Datagram.AUDIO;
