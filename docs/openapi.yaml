@@ -255,7 +255,7 @@ paths:
         - { name: cursor, in: query, description: From the last page. Empty means now., schema: { type: string, default: "" } }
       responses:
         "200":
-          description: Up to 200 events from each cell.
+          description: Up to 200 events from each cell, and one more for each seat that a departure among them would hide.
           content:
             application/json:
               schema:
@@ -519,9 +519,9 @@ components:
 
   schemas:
     Next: { type: string, description: The `after` of the next page. Empty on the last. }
-    Missed: { type: boolean, description: "Some events are no longer kept, or the place is not from this cluster, or it is of an earlier room of this name or of a cell that was removed. Read the present state afresh." }
+    Missed: { type: boolean, description: "Some events are no longer kept, or the place is not from this cluster, or it is of an earlier room of this name or from before a restore, or a cell was removed or is back after it did not answer. Read the present state afresh." }
     Generation: { type: integer, description: Rises with each of a listener's assignments. }
-    SilentCells: { type: array, items: { type: string }, description: Cells that did not answer and are left out. }
+    SilentCells: { type: array, items: { type: string }, description: "Cells that did not answer and are left out, or whose part may be out of date." }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
     Health: { type: string, enum: [up, down, unknown] }
     Lane: { type: string, enum: [a, b] }

@@ -34,6 +34,7 @@ final class Committer {
     private final ReplicatedLog log;
     private final Deque<Queued> queue = new ArrayDeque<>();
     private int inFlight;
+    private boolean readerWaits;
     private long nextEntryNs;
 
     /** Hears how a command ended. If it has not been applied, it may still be. */
@@ -57,6 +58,16 @@ final class Committer {
         }
     }
 
+    /** For a caller of the API, who pages through a list one command at a time, and so must not wait for the pace. */
+    void submitForReader(Command command, Runnable onApplied) {
+        readerWaits = true;
+        submit(command, applied -> {
+            if (applied) {
+                onApplied.run();
+            }
+        });
+    }
+
     /** For upkeep, which must not wait behind joins. The caller has one at a time. */
     void submitFirst(Command command, Done done) {
         queue.addFirst(new Queued(command, done));
@@ -65,10 +76,11 @@ final class Committer {
     /** Submits what is due, and returns when to call again. */
     long flush(long nowNs) {
         while (inFlight < MAX_IN_FLIGHT && !queue.isEmpty()) {
-            if (nowNs < nextEntryNs && queue.size() < CROWD) {
+            if (nowNs < nextEntryNs && queue.size() < CROWD && !(readerWaits && inFlight == 0)) {
                 return nextEntryNs;
             }
             nextEntryNs = nowNs + PACE_NS;
+            readerWaits = false;
             Writer entry = Command.newEntry();
             List<Done> waiting = new ArrayList<>();
             while (!queue.isEmpty() && entry.length() < FULL_ENTRY_BYTES) {

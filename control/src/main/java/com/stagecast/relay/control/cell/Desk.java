@@ -12,12 +12,12 @@ import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Where the leader answers its cell's voice servers. It drops what it cannot take, since they ask again. */
@@ -61,22 +61,8 @@ final class Desk {
         oldestNotices.keySet().removeIf(server -> directory.tenure(server) == null);
     }
 
-    void tellReplaced(Link server, List<Seat.At> winners) {
-        List<Seat.At> part = new ArrayList<>();
-        int bytes = 0;
-        for (Seat.At winner : winners) {
-            int more = DirectoryMessage.bytesOf(winner.seat());
-            if (bytes + more > DirectoryMessage.MAX_SEAT_BYTES) {
-                send(server, new DirectoryMessage.Replaced(part));
-                part = new ArrayList<>();
-                bytes = 0;
-            }
-            part.add(winner);
-            bytes += more;
-        }
-        if (!part.isEmpty()) {
-            send(server, new DirectoryMessage.Replaced(part));
-        }
+    void tell(Link server, List<Seat.At> seats, Function<List<Seat.At>, DirectoryMessage> message) {
+        DirectoryMessage.inParts(seats).forEach(part -> send(server, message.apply(part)));
     }
 
     void announce(Link server) {
@@ -91,7 +77,7 @@ final class Desk {
         if (tenure == null || oldest.isEmpty()) {
             oldestNotices.remove(server.node());
         } else if (oldest.equals(oldestNotices.put(server.node(), oldest))) {
-            tellReplaced(server, tenure.replaced(REMINDERS));
+            tell(server, tenure.replaced(REMINDERS), DirectoryMessage.Replaced::new);
         }
     }
 
@@ -127,13 +113,13 @@ final class Desk {
     private void submit(Link server, DirectoryMessage.Batch batch) {
         submit(
                 Request.near(server, batch, 0),
-                new Command.Batch(server.node(), batch.tenure(), batch.number(), batch.seats()),
+                new Command.Stakes(server.node(), batch.tenure(), batch.number(), batch.seats()),
                 () -> answer(server, batch));
     }
 
     /** It checks only what keeps the state and the answers within their bounds. */
-    private static boolean isWellFormed(Seat.At asked) {
-        return asked.generation() < Receipt.GENERATION_LIMIT
+    private static boolean isWellFormed(Seat.Stake asked) {
+        return asked.highest() < Receipt.GENERATION_LIMIT
                 && asked.seat().participant().length() <= Names.MAX_BYTES;
     }
 

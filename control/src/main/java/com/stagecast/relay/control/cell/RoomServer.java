@@ -13,11 +13,11 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
-import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -26,11 +26,12 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoomServer implements Machine, CellRecords {
     private static final Duty VOICE_SERVERS = Duty.toEachNode(Role.VOICE);
+    private static final long ERAS = 1L << 40;
 
     private final Env env;
     private final Mesh mesh;
@@ -50,8 +52,9 @@ public final class RoomServer implements Machine, CellRecords {
     private final Desk desk;
     private final Upkeep upkeep;
     private final Stewardship stewardship;
-    private final Map<String, Vitals> vitalsByServer = new HashMap<>();
-    private final Map<String, List<At>> notices = new LinkedHashMap<>();
+    private final Lookout lookout;
+    private final Map<String, List<At>> replaced = new LinkedHashMap<>();
+    private final Map<String, List<At>> contested = new LinkedHashMap<>();
     private long roundAtNs;
     private long forgetAtNs;
     private boolean leads;
@@ -68,15 +71,28 @@ public final class RoomServer implements Machine, CellRecords {
 
             @Override
             public void onReplaced(Tenure loser, At winner) {
-                notices.computeIfAbsent(loser.server(), _ -> new ArrayList<>()).add(winner);
+                replaced.computeIfAbsent(loser.server(), _ -> new ArrayList<>()).add(winner);
+            }
+
+            @Override
+            public void onContested(Tenure claimant, At bid) {
+                contested
+                        .computeIfAbsent(claimant.server(), _ -> new ArrayList<>())
+                        .add(bid);
+            }
+
+            @Override
+            public void onRestored(long nextSequence) {
+                uplink.presence().skipTo(nextSequence);
             }
         });
         log = opener.open(directory);
         committer = new Committer(env, log);
         desk = new Desk(env, directory, committer);
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
-        upkeep =
-                new Upkeep(directory, mesh.catalog(), committer, server -> stewardship.isCutOff(VOICE_SERVERS, server));
+        lookout = new Lookout(context, mesh, directory);
+        upkeep = new Upkeep(
+                directory, mesh.catalog(), committer, lookout, server -> stewardship.isCutOff(VOICE_SERVERS, server));
         mesh.on(Topic.DIRECTORY, this::onMessage);
     }
 
@@ -94,9 +110,9 @@ public final class RoomServer implements Machine, CellRecords {
         long now = env.nowNs();
         if (now >= roundAtNs) {
             roundAtNs = now + Upkeep.ROUND_NS;
+            lookout.onRound();
             upkeep.onRound(log.isLeader());
             desk.onRound();
-            vitalsByServer.keySet().removeIf(server -> directory.tenure(server) == null);
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());
             env.counters().get("directory_servers").set(directory.tenures().size());
@@ -111,9 +127,8 @@ public final class RoomServer implements Machine, CellRecords {
                 mesh.links(Role.VOICE).forEach(desk::announce); // They resend at once, not after their next heartbeat.
             }
         }
-        if (!notices.isEmpty()) {
-            sendNotices();
-        }
+        send(replaced, DirectoryMessage.Replaced::new);
+        send(contested, DirectoryMessage.Contested::new);
         long next = Math.min(roundAtNs, stewardship.onTick(now));
         return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
     }
@@ -125,8 +140,19 @@ public final class RoomServer implements Machine, CellRecords {
 
     @Override
     public boolean isCurrent() {
-        return stewardship.oversees(VOICE_SERVERS)
-                && vitalsByServer.values().stream().allMatch(vitals -> vitals.strayPeers() == 0);
+        return stewardship.oversees(VOICE_SERVERS) && lookout.isCurrent();
+    }
+
+    @Override
+    public void catchUp(Runnable done) {
+        Command command =
+                directory.era() == 0 ? new Command.NameEra(env.random().nextLong(1, ERAS)) : new Command.Read();
+        committer.submitForReader(command, done);
+    }
+
+    @Override
+    public long era() {
+        return directory.era();
     }
 
     @Override
@@ -142,8 +168,7 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public List<Server> servers() {
         return directory.tenures().stream()
-                .map(tenure -> new Server(
-                        tenure.server(), tenure.claims(), vitalsByServer.getOrDefault(tenure.server(), Vitals.UNKNOWN)))
+                .map(tenure -> new Server(tenure.server(), tenure.claims(), lookout.vitals(tenure.server())))
                 .toList();
     }
 
@@ -155,13 +180,28 @@ public final class RoomServer implements Machine, CellRecords {
     }
 
     @Override
-    public void assignment(long room, String participant, Consumer<@Nullable Seat> done) {
-        committer.submit(new Command.Read(), applied -> {
-            if (applied) {
-                Assignment found = directory.assignment(room, participant);
-                done.accept(found == null ? null : seat(participant, found));
-            }
-        });
+    public @Nullable Seat assignment(long room, String participant) {
+        Assignment found = directory.assignment(room, participant);
+        return found == null ? null : seat(participant, found);
+    }
+
+    @Override
+    public void mark(List<At> marks, Consumer<List<PresenceLog.Event>> done) {
+        List<At> raised = marks.stream()
+                .filter(mark -> mark.generation() > 0 && mark.generation() < Receipt.GENERATION_LIMIT)
+                .toList();
+        committer.submitForReader(
+                raised.isEmpty() ? new Command.Read() : new Command.Mark(raised),
+                () -> done.accept(marks.stream()
+                        .flatMap(mark -> Stream.ofNullable(standing(mark)))
+                        .toList()));
+    }
+
+    private PresenceLog.@Nullable Event standing(At mark) {
+        long room = mark.seat().room();
+        String participant = mark.seat().participant();
+        Assignment found = directory.assignment(room, participant);
+        return found == null ? null : new PresenceLog.Event(room, participant, found.mark(), found.isListed());
     }
 
     private static Seat seat(String participant, Assignment assignment) {
@@ -169,24 +209,27 @@ public final class RoomServer implements Machine, CellRecords {
     }
 
     private void onMessage(Link from, Reader in) {
-        if (from.role() != Role.VOICE) {
+        DirectoryMessage message = DirectoryMessage.read(in);
+        if (from.role() == Role.BRIDGE && message instanceof DirectoryMessage.Sighting sighting) {
+            lookout.onSighting(from.node(), sighting);
+            return;
+        } else if (from.role() != Role.VOICE) {
             throw new MalformedException("only voice servers claim seats");
         }
-        DirectoryMessage message = DirectoryMessage.read(in);
         upkeep.onHeard(from.node());
-        if (message instanceof DirectoryMessage.Heartbeat(Vitals vitals)) {
-            vitalsByServer.put(from.node(), vitals);
+        if (message instanceof DirectoryMessage.Heartbeat heartbeat) {
+            lookout.onHeartbeat(from.node(), heartbeat);
         }
         if (log.isLeader()) {
             desk.onMessage(from, message);
         }
     }
 
-    private void sendNotices() {
-        notices.forEach((server, winners) -> {
+    private void send(Map<String, List<At>> notices, Function<List<At>, DirectoryMessage> message) {
+        notices.forEach((server, seats) -> {
             Link link = mesh.link(server, Role.VOICE);
             if (link != null && log.isLeader()) {
-                desk.tellReplaced(link, winners);
+                desk.tell(link, seats, message);
             }
         });
         notices.clear();

@@ -27,6 +27,7 @@ final class Upkeep {
     private final Directory directory;
     private final Catalog catalog;
     private final Committer committer;
+    private final Lookout lookout;
     private final Predicate<String> isCutOff;
     private final Map<String, Integer> silentRounds = new HashMap<>();
     private final Map<String, Integer> claimsBefore = new HashMap<>();
@@ -34,7 +35,8 @@ final class Upkeep {
     private long roundsLed;
 
     /** @param isCutOff whether a server that is silent here is heard by another member */
-    Upkeep(Directory directory, Catalog catalog, Committer committer, Predicate<String> isCutOff) {
+    Upkeep(Directory directory, Catalog catalog, Committer committer, Lookout lookout, Predicate<String> isCutOff) {
+        this.lookout = lookout;
         this.isCutOff = isCutOff;
         this.directory = directory;
         this.catalog = catalog;
@@ -67,7 +69,7 @@ final class Upkeep {
         List<Long> silent = directory.tenures().stream()
                 .filter(tenure -> silentRounds.getOrDefault(tenure.server(), 0) > SILENT_ROUNDS)
                 .filter(tenure -> !isBeingEmptied(tenure))
-                .filter(tenure -> !isCutOff.test(tenure.server()))
+                .filter(tenure -> !isCutOff.test(tenure.server()) && lookout.seemsDead(tenure.server()))
                 .map(Tenure::id)
                 .limit(MAX_IDS_PER_COMMAND)
                 .toList();
@@ -95,8 +97,11 @@ final class Upkeep {
         }
     }
 
+    /** Any unclaimed assignment may be that of somebody who has failed over to a server which is out of touch. */
     private void sweep() {
-        if (roundsLed * ROUND_NS >= Directory.SWEEP_NS && directory.assignmentCount() > directory.listedCount()) {
+        if (roundsLed * ROUND_NS >= Directory.SWEEP_NS
+                && directory.assignmentCount() > directory.listedCount()
+                && lookout.accountsForAll()) {
             roundsLed = 0;
             submit(new Command.Sweep());
         }

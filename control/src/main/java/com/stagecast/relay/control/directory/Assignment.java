@@ -1,21 +1,154 @@
 package com.stagecast.relay.control.directory;
 
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * A listener's assignment to this cell.
+ * A listener's assignment to this cell. It is listed while it has a holder or a bid.
  *
- * @param holders who claims it. Two may for a moment, while the listener moves to its standby; so no order between
- *     their claims and releases is needed. With none, it is not listed.
- * @param lapsedAtSweep how many sweeps had passed when it lost its last holder
+ * @param settled the generation that has ended all lower ones
+ * @param holders who claims that one. Two may for a moment, while the listener moves to its standby; so no order between
+ *     their claims and releases is needed.
+ * @param lapsedAtSweep how many sweeps had passed when it was last listed
  */
-public record Assignment(long generation, List<Tenure> holders, long lapsedAtSweep) {
-    public boolean isListed() {
-        return !holders.isEmpty();
+public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep, Contest contest) {
+    /** A join that is committed, and that its client has not taken up yet. */
+    record Bid(Tenure tenure, long generation) {}
+
+    /**
+     * What lies above the settled generation, which for nearly every assignment is nothing.
+     *
+     * @param bids the highest last
+     * @param latest the highest generation that was ever committed
+     * @param mark the highest that a reader of presence may have seen
+     */
+    record Contest(List<Bid> bids, long latest, long mark) {
+        static final Contest NONE = new Contest(List.of(), 0, 0);
+
+        void write(Writer out) {
+            out.list(bids, (to, bid) -> to.varint(bid.tenure().id()).varint(bid.generation()));
+            out.varint(latest).varint(mark);
+        }
+
+        static Contest read(Reader in, Map<Long, Tenure> tenures) {
+            return new Contest(
+                    in.list(each -> new Bid(Objects.requireNonNull(tenures.get(each.varint())), each.varint())),
+                    in.varint(),
+                    in.varint());
+        }
     }
 
-    /** The server that claimed it last, or the empty name. */
+    static Assignment unclaimed(long generation) {
+        return new Assignment(generation, List.of(), 0, Contest.NONE);
+    }
+
+    public boolean isListed() {
+        return !holders.isEmpty() || !contest.bids().isEmpty();
+    }
+
+    /** Of the highest claim, or with none, of the last join. */
+    public long generation() {
+        if (!contest.bids().isEmpty()) {
+            return contest.bids().getLast().generation();
+        }
+        return holders.isEmpty() ? latest() : settled;
+    }
+
+    /** The server that made the highest claim last, or the empty name. */
     public String server() {
-        return holders.isEmpty() ? "" : holders.getLast().server();
+        return isListed() ? claimants().getLast().server() : "";
+    }
+
+    /** The generation of its presence events. It never falls, since their readers keep the highest. */
+    public long mark() {
+        return Math.max(settled, contest.mark());
+    }
+
+    long latest() {
+        return Math.max(settled, contest.latest());
+    }
+
+    List<Tenure> claimants() {
+        return contest.bids().isEmpty()
+                ? holders
+                : Stream.concat(holders.stream(), contest.bids().stream().map(Bid::tenure))
+                        .toList();
+    }
+
+    /** Whose claims are below a generation. */
+    List<Tenure> claimantsBelow(long generation) {
+        return Stream.concat(
+                        holders.stream().filter(_ -> settled < generation),
+                        contest.bids().stream()
+                                .filter(bid -> bid.generation() < generation)
+                                .map(Bid::tenure))
+                .distinct()
+                .toList();
+    }
+
+    /** With a tenure's claims in place of those that it had. */
+    Assignment staked(Tenure tenure, Seat.Stake stake) {
+        long held = stake.bid() == settled ? Math.max(settled, stake.held()) : stake.held();
+        long floor = Math.max(settled, held);
+        List<Tenure> holding = new ArrayList<>(floor == settled ? holders : List.of());
+        List<Bid> bids = new ArrayList<>();
+        for (Bid bid : contest.bids()) {
+            if (bid.tenure() != tenure && bid.generation() == floor) {
+                holding.add(bid.tenure());
+            } else if (bid.tenure() != tenure && bid.generation() > floor) {
+                bids.add(bid);
+            }
+        }
+        if (held < floor) {
+            holding.remove(tenure);
+        } else if (!holding.contains(tenure)) {
+            holding.add(tenure);
+        }
+        if (stake.bid() > floor) {
+            bids.add(new Bid(tenure, stake.bid()));
+            bids.sort(Comparator.comparingLong(Bid::generation));
+        }
+        return with(
+                floor,
+                holding,
+                new Contest(bids, Math.max(latest(), stake.highest()), Math.max(mark(), stake.highest())));
+    }
+
+    Assignment without(Predicate<Tenure> leaves) {
+        List<Bid> bids = contest.bids().stream()
+                .filter(bid -> !leaves.test(bid.tenure()))
+                .toList();
+        return with(settled, holders.stream().filter(leaves.negate()).toList(), new Contest(bids, latest(), mark()));
+    }
+
+    Assignment marked(long generation) {
+        return with(new Contest(contest.bids(), latest(), Math.max(mark(), generation)));
+    }
+
+    Assignment with(Contest newContest) {
+        return with(settled, holders, newContest);
+    }
+
+    Assignment lapsedAt(long sweep) {
+        return new Assignment(settled, holders, sweep, contest);
+    }
+
+    private Assignment with(long floor, List<Tenure> holding, Contest above) {
+        boolean listed = !holding.isEmpty() || !above.bids().isEmpty();
+        return new Assignment(
+                floor,
+                holding.size() == 1 ? holding.getFirst().alone : List.copyOf(holding),
+                listed ? 0 : lapsedAtSweep,
+                above.mark() > floor
+                        ? new Contest(List.copyOf(above.bids()), Math.max(floor, above.latest()), above.mark())
+                        : Contest.NONE);
     }
 }

@@ -9,11 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The assignments of one room, by participant. */
@@ -38,7 +39,7 @@ final class Audience {
         Assignment before = assignments.put(participant, assignment);
         if (!assignment.isListed()) {
             listed.remove(participant);
-            lapsed.putLast(participant, assignment);
+            lapsed.put(participant, assignment);
         } else if (before == null || !before.isListed()) {
             lapsed.remove(participant);
             listed.add(participant);
@@ -66,7 +67,7 @@ final class Audience {
     SequencedMap<String, Assignment> heldBy(Predicate<Tenure> holder) {
         SequencedMap<String, Assignment> found = new TreeMap<>();
         assignments.forEach((participant, assignment) -> {
-            if (assignment.holders().stream().anyMatch(holder)) {
+            if (assignment.claimants().stream().anyMatch(holder)) {
                 found.put(participant, assignment);
             }
         });
@@ -84,19 +85,49 @@ final class Audience {
 
     /** Takes every claim off its holder's count. */
     void end() {
-        assignments.values().forEach(each -> each.holders().forEach(holder -> holder.claims--));
+        assignments.values().forEach(each -> each.claimants().forEach(holder -> holder.claims--));
     }
 
     /** A copy that another thread may sort and write out, which takes many times longer than making it. */
-    Consumer<Writer> copy() {
+    Copy copy() {
         List<Map.Entry<String, Assignment>> copy = new ArrayList<>(size());
         assignments.forEach((participant, assignment) -> copy.add(Map.entry(participant, assignment)));
-        return out -> out.list(
-                copy.stream().sorted(ORDER_ON_DISK).toList(),
-                (to, each) -> to.text(each.getKey())
-                        .varint(each.getValue().generation())
-                        .list(each.getValue().holders(), (ids, holder) -> ids.varint(holder.id()))
-                        .varint(each.getValue().lapsedAtSweep()));
+        return new Copy(copy);
+    }
+
+    /** A snapshot has every room's assignments, and then every room's contests. */
+    record Copy(List<Map.Entry<String, Assignment>> entries) {
+        void write(Writer out) {
+            out.list(
+                    entries.stream().sorted(ORDER_ON_DISK).toList(),
+                    (to, each) -> to.text(each.getKey())
+                            .varint(each.getValue().settled())
+                            .list(each.getValue().holders(), (ids, holder) -> ids.varint(holder.id()))
+                            .varint(each.getValue().lapsedAtSweep()));
+        }
+
+        boolean hasContests() {
+            return contested().findAny().isPresent();
+        }
+
+        void writeContests(Writer out) {
+            out.list(
+                    contested().sorted(ORDER_ON_DISK).toList(),
+                    (to, each) -> each.getValue().contest().write(to.text(each.getKey())));
+        }
+
+        private Stream<Map.Entry<String, Assignment>> contested() {
+            return entries.stream().filter(each -> !each.getValue().contest().equals(Assignment.Contest.NONE));
+        }
+    }
+
+    void readContests(Reader in, Map<Long, Tenure> tenures) {
+        for (int left = in.count(); left > 0; left--) {
+            String participant = in.text();
+            Assignment.Contest contest = Assignment.Contest.read(in, tenures);
+            contest.bids().forEach(bid -> bid.tenure().claims++);
+            put(participant, Objects.requireNonNull(get(participant)).with(contest));
+        }
     }
 
     static Audience read(Reader in, Map<Long, Tenure> tenures) {
@@ -107,7 +138,7 @@ final class Audience {
             List<Tenure> holders = in.list(each -> tenures.get(each.varint()));
             holders.forEach(holder -> holder.claims++);
             holders = holders.size() == 1 ? holders.getFirst().alone : holders;
-            audience.put(participant, new Assignment(generation, holders, in.varint()));
+            audience.put(participant, new Assignment(generation, holders, in.varint(), Assignment.Contest.NONE));
         }
         return audience;
     }

@@ -12,7 +12,20 @@ public sealed interface Command {
     record Open(String server, long nonce) implements Command {}
 
     /** Claims and releases seats, if the tenure stands and this is its next batch. */
-    record Batch(String server, long tenure, long number, List<Seat.At> seats) implements Command {}
+    record Stakes(String server, long tenure, long number, List<Seat.Stake> seats) implements Command {}
+
+    /** The same with no bids, as earlier releases wrote it. */
+    record Batch(String server, long tenure, long number, List<Seat.At> seats) implements Command {
+        Stakes asStakes() {
+            return new Stakes(
+                    server,
+                    tenure,
+                    number,
+                    seats.stream()
+                            .map(held -> new Seat.Stake(held.seat(), held.generation(), 0))
+                            .toList());
+        }
+    }
 
     /** Ends the tenures of servers that have fallen silent. */
     record Expire(List<Long> tenures) implements Command {}
@@ -24,6 +37,12 @@ public sealed interface Command {
 
     /** Changes nothing. What is read once it has been applied is not stale. */
     record Read() implements Command {}
+
+    /** Names the {@linkplain Directory#era era}, unless it has a name. */
+    record NameEra(long era) implements Command {}
+
+    /** Raises the {@linkplain Assignment#mark marks} of those seats that are assigned. */
+    record Mark(List<Seat.At> marks) implements Command {}
 
     /** Starts an entry, for commands to be written to. */
     static Writer newEntry() {
@@ -39,6 +58,10 @@ public sealed interface Command {
             case EndRooms(List<Long> rooms) -> out.u8(4).list(rooms, Writer::varint);
             case Sweep() -> out.u8(5);
             case Read() -> out.u8(6);
+            case Stakes(String server, long tenure, long number, List<Seat.Stake> seats) ->
+                out.u8(7).text(server).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
+            case NameEra(long era) -> out.u8(8).varint(era);
+            case Mark(List<Seat.At> marks) -> out.u8(9).list(marks, (to, mark) -> mark.write(to));
         };
     }
 
@@ -50,6 +73,9 @@ public sealed interface Command {
             case 4 -> new EndRooms(in.list(Reader::varint));
             case 5 -> new Sweep();
             case 6 -> new Read();
+            case 7 -> new Stakes(in.text(), in.varint(), in.varint(), in.list(Seat.Stake::read));
+            case 8 -> new NameEra(in.varint());
+            case 9 -> new Mark(in.list(Seat.At::read));
             default -> throw new MalformedException("unknown directory command");
         };
     }

@@ -18,15 +18,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cell's record of its listeners: for each seat the highest generation committed, and the live voice servers that
- * claim it. A seat is listed while it has a claim. Its assignment is kept for at least 60 seconds more, counted while
- * the directory has a leader, or until its room ends.
+ * A cell's record of its listeners: for each seat the generations committed, and the live voice servers that claim
+ * them. A seat is listed while it has a claim. Its assignment is kept for six sweeps more, or until its room ends.
+ *
+ * <p>A join may be committed long after it was refused or given up. So it is only a bid, beside whatever session the
+ * participant has, until its server says that the client has taken it up.
  */
 public final class Directory implements ReplicatedState {
     public static final long SWEEP_NS = 10 * Timing.SECOND;
@@ -45,6 +45,7 @@ public final class Directory implements ReplicatedState {
     private final NavigableMap<Long, Audience> rooms = new TreeMap<>();
     private long lastTenure;
     private long lastEvent;
+    private long era;
     private long sweeps;
     private int assignments;
     private int listed;
@@ -54,6 +55,11 @@ public final class Directory implements ReplicatedState {
         void onPresence(long sequence, PresenceLog.Event event);
 
         void onReplaced(Tenure loser, Seat.At winner);
+
+        default void onContested(Tenure claimant, Seat.At bid) {}
+
+        /** A snapshot has taken the place of the events before this one. */
+        default void onRestored(long nextSequence) {}
     }
 
     public Directory(Watcher watcher) {
@@ -101,19 +107,20 @@ public final class Directory implements ReplicatedState {
         return audience == null ? null : audience.get(participant);
     }
 
+    /** Tells this history of the directory from others, whose events had the same numbers. 0 until it is named. */
+    public long era() {
+        return era;
+    }
+
     /**
-     * What became of a claim that has been applied, as {@link DirectoryMessage.Committed} states it. It follows from
+     * What became of a stake that has been applied, as {@link DirectoryMessage.Committed} states it. It follows from
      * the state, so a repeated batch needs no stored answer.
      */
-    public long verdict(Seat.At asked) {
-        Assignment standing = asked.generation() == 0
-                ? null
-                : assignment(asked.seat().room(), asked.seat().participant());
-        long generation = standing == null ? 0 : standing.generation();
-        if (generation < asked.generation()) {
-            return DirectoryMessage.Committed.FULL;
-        }
-        return generation == asked.generation() ? 0 : generation;
+    public long verdict(Seat.Stake asked) {
+        Assignment standing = asked.highest() == 0 ? null : assignment(asked.seat());
+        return standing == null || standing.latest() < asked.highest()
+                ? DirectoryMessage.Committed.FULL
+                : standing.settled();
     }
 
     @Override
@@ -123,7 +130,10 @@ public final class Directory implements ReplicatedState {
         while (in.remaining() > 0) {
             switch (Command.read(in)) {
                 case Command.Open open -> open(open);
-                case Command.Batch batch -> apply(batch);
+                case Command.Stakes stakes -> apply(stakes);
+                case Command.Batch batch -> apply(batch.asStakes());
+                case Command.NameEra(long name) -> era = era == 0 ? name : era;
+                case Command.Mark(List<Seat.At> marks) -> marks.forEach(this::mark);
                 case Command.Expire(List<Long> ids) -> end(tenure -> ids.contains(tenure.id()));
                 case Command.EndRooms(List<Long> ended) -> ended.forEach(this::endRoom);
                 case Command.Sweep() -> sweep();
@@ -138,6 +148,7 @@ public final class Directory implements ReplicatedState {
     public void onRecovered(long wallMs) {
         end(_ -> true);
         lastTenure = Math.max(lastTenure, wallMs);
+        era = 0;
     }
 
     @Override
@@ -145,11 +156,16 @@ public final class Directory implements ReplicatedState {
         Writer out =
                 new Writer().u8(FORMAT).varint(lastTenure).varint(lastEvent).varint(sweeps);
         out.list(tenures.values(), (to, tenure) -> tenure.write(to));
-        Map<Long, Consumer<Writer>> audiences = new TreeMap<>();
+        long name = era;
+        Map<Long, Audience.Copy> audiences = new TreeMap<>();
         rooms.forEach((room, audience) -> audiences.put(room, audience.copy()));
         return stream -> {
             Writer whole = new Writer().raw(out.toBytes());
-            whole.list(audiences.entrySet(), (to, room) -> room.getValue().accept(to.varint(room.getKey())));
+            whole.list(audiences.entrySet(), (to, room) -> room.getValue().write(to.varint(room.getKey())));
+            if (name != 0 || audiences.values().stream().anyMatch(Audience.Copy::hasContests)) {
+                whole.varint(name);
+                audiences.values().forEach(audience -> audience.writeContests(whole));
+            }
             stream.write(whole.array(), 0, whole.length());
         };
     }
@@ -172,11 +188,17 @@ public final class Directory implements ReplicatedState {
             for (int left = in.count(); left > 0; left--) {
                 rooms.put(in.varint(), Audience.read(in, byId));
             }
+            era = 0;
+            if (in.remaining() > 0) {
+                era = in.varint();
+                rooms.values().forEach(audience -> audience.readContests(in, byId));
+            }
         } catch (MalformedException e) {
             throw new IOException("cannot read the directory's snapshot: " + e.getMessage(), e);
         }
         assignments = rooms.values().stream().mapToInt(Audience::size).sum();
         listed = rooms.values().stream().mapToInt(Audience::listedCount).sum();
+        watcher.onRestored(lastEvent + 1);
     }
 
     private static void checkFormat(Reader in) {
@@ -194,86 +216,71 @@ public final class Directory implements ReplicatedState {
         }
     }
 
-    private void apply(Command.Batch batch) {
+    private @Nullable Assignment assignment(Seat seat) {
+        return assignment(seat.room(), seat.participant());
+    }
+
+    private void apply(Command.Stakes batch) {
         Tenure tenure = tenures.get(batch.server());
-        if (tenure == null || tenure.id() != batch.tenure() || batch.number() != tenure.lastBatch + 1) {
-            return;
-        }
-        tenure.lastBatch++;
-        for (Seat.At asked : batch.seats()) {
-            tenure.replaced.remove(asked.seat());
-            Assignment standing = assignment(asked.seat().room(), asked.seat().participant());
-            if (standing == null) {
-                if (asked.generation() > 0 && assignments < maxAssignments) {
-                    assignments++;
-                    set(asked, List.of(), tenure.alone);
-                }
-            } else if (asked.generation() > standing.generation()) {
-                replace(asked, standing, tenure);
-            } else if (asked.generation() == standing.generation()) {
-                share(asked, standing, tenure);
-            } else {
-                release(asked.seat(), standing, holder -> holder == tenure);
-            }
+        if (tenure != null && tenure.id() == batch.tenure() && batch.number() == tenure.lastBatch + 1) {
+            tenure.lastBatch++;
+            batch.seats().forEach(asked -> stake(tenure, asked));
         }
     }
 
-    private void replace(Seat.At winner, Assignment standing, Tenure tenure) {
-        for (Tenure loser : standing.holders()) {
+    private void stake(Tenure tenure, Seat.Stake asked) {
+        Seat seat = asked.seat();
+        tenure.replaced.remove(seat);
+        Assignment before = assignment(seat);
+        if (before == null) {
+            if (asked.highest() == 0 || assignments >= maxAssignments) {
+                return;
+            }
+            assignments++;
+            // A first join has no session to spare, so it is settled at once, which saves it a second commit.
+            before = Assignment.unclaimed(asked.held() != 0 ? asked.held() : asked.bid());
+        }
+        Assignment after = before.staked(tenure, asked);
+        for (Tenure loser : before.claimantsBelow(after.settled())) {
             if (loser != tenure) {
-                loser.replaced.put(winner.seat(), winner.generation());
-                watcher.onReplaced(loser, winner);
+                loser.replaced.put(seat, after.settled());
+                watcher.onReplaced(loser, seat.at(after.settled()));
             }
         }
-        set(winner, standing.holders(), tenure.alone);
+        if (asked.bid() > before.latest()) {
+            after.claimantsBelow(asked.bid()).forEach(each -> watcher.onContested(each, seat.at(asked.bid())));
+        }
+        store(seat, before, after);
     }
 
-    private void share(Seat.At asked, Assignment standing, Tenure tenure) {
-        List<Tenure> holders = standing.holders();
-        if (holders.isEmpty()) {
-            set(asked, holders, tenure.alone);
-        } else if (!holders.contains(tenure)) {
-            store(
-                    asked,
-                    holders,
-                    Stream.concat(holders.stream(), Stream.of(tenure)).toList());
+    private void mark(Seat.At mark) {
+        Assignment before = assignment(mark.seat());
+        if (before != null) {
+            store(mark.seat(), before, before.marked(mark.generation()));
         }
     }
 
-    private void release(Seat seat, Assignment standing, Predicate<Tenure> leaves) {
-        List<Tenure> left = standing.holders().stream().filter(leaves.negate()).toList();
-        if (left.size() == standing.holders().size()) {
-            return;
+    /** It is news to the application if a listener came, came anew, or went. */
+    private void store(Seat seat, Assignment before, Assignment after) {
+        before.claimants().forEach(holder -> holder.claims--);
+        after.claimants().forEach(holder -> holder.claims++);
+        int change = Boolean.compare(after.isListed(), before.isListed());
+        listed += change;
+        rooms.computeIfAbsent(seat.room(), _ -> new Audience())
+                .put(seat.participant(), change < 0 ? after.lapsedAt(sweeps) : after);
+        if (change != 0 || (after.isListed() && after.mark() > before.mark())) {
+            watcher.onPresence(
+                    ++lastEvent,
+                    new PresenceLog.Event(seat.room(), seat.participant(), after.mark(), after.isListed()));
         }
-        if (left.isEmpty()) {
-            set(seat.at(standing.generation()), standing.holders(), List.of());
-        } else {
-            store(seat.at(standing.generation()), standing.holders(), left);
-        }
-    }
-
-    /** Stores a change that is news to the application: a listener came, came anew, or went. */
-    private void set(Seat.At held, List<Tenure> before, List<Tenure> after) {
-        store(held, before, after);
-        Seat seat = held.seat();
-        watcher.onPresence(
-                ++lastEvent,
-                new PresenceLog.Event(seat.room(), seat.participant(), held.generation(), !after.isEmpty()));
-    }
-
-    private void store(Seat.At held, List<Tenure> before, List<Tenure> after) {
-        before.forEach(holder -> holder.claims--);
-        after.forEach(holder -> holder.claims++);
-        listed += Boolean.compare(!after.isEmpty(), !before.isEmpty());
-        rooms.computeIfAbsent(held.seat().room(), _ -> new Audience())
-                .put(held.seat().participant(), new Assignment(held.generation(), after, after.isEmpty() ? sweeps : 0));
     }
 
     /** One pass over the cell for each death is cheaper than an index that every join must keep. */
     private void end(Predicate<Tenure> ended) {
         if (tenures.values().stream().anyMatch(tenure -> tenure.claims > 0 && ended.test(tenure))) {
             rooms.forEach((room, audience) -> audience.heldBy(ended)
-                    .forEach((participant, standing) -> release(new Seat(room, participant), standing, ended)));
+                    .forEach((participant, standing) ->
+                            store(new Seat(room, participant), standing, standing.without(ended))));
         }
         tenures.values().removeIf(ended);
     }

@@ -105,10 +105,17 @@ final class CellSurvey {
         if (open.size() >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
         }
-        Survey<R> survey = new Survey<>(done);
+        Map<String, Question<R>> questions = new TreeMap<>();
         for (Cell cell : mesh.catalog().cells()) {
-            survey.unanswered.put(cell.name(), questionForCell.apply(cell.name()));
+            questions.put(cell.name(), questionForCell.apply(cell.name()));
         }
+        askFurther(questions, done);
+    }
+
+    /** Asks some cells, for a caller whose first question was let in. */
+    <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
+        Survey<R> survey = new Survey<>(done);
+        survey.unanswered.putAll(questionsByCell);
         open.put(survey.nonce, survey);
         survey.ask();
         checkAtNs = Math.min(checkAtNs, survey.askAtNs);

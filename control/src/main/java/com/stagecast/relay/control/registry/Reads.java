@@ -51,7 +51,9 @@ final class Reads {
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
             case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), done::accept);
             case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
-            case Read.ListPresence r -> listeners.presence(room(r.room()), r.cursor(), done::accept);
+            case Read.ListPresence r ->
+                new PresenceRead(survey, room(r.room()).id(), state.events().lastGap(), r.cursor(), done::accept)
+                        .start();
             case Read.GetCluster _ -> describeCluster(leader, done);
         }
     }

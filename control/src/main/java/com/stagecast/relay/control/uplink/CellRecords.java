@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.uplink;
 
+import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.directory.Vitals;
 import java.util.Collection;
 import java.util.List;
@@ -16,8 +17,14 @@ public interface CellRecords {
 
     record Crowd(long room, long listeners) {}
 
-    /** Whether this member speaks for the cell. The other methods are called only while it does. */
+    /** Whether this member believes that it speaks for the cell. The other methods are called only then. */
     boolean isLeader();
+
+    /** Goes through the log, and calls back once this member has all that was committed before. If that fails, it does not. */
+    void catchUp(Runnable done);
+
+    /** Changes when the numbers of presence events may be used again. */
+    long era();
 
     /** False while listeners may be coming and going on voice servers that this member does not reach. */
     boolean isCurrent();
@@ -33,6 +40,9 @@ public interface CellRecords {
     /** A room's listed listeners in the order of {@link String#compareTo}, starting after a name. */
     List<Seat> listeners(long room, String after, int limit);
 
-    /** Reads through the log, and gives null if there is no assignment. It does not call back if the read fails. */
-    void assignment(long room, String participant, Consumer<@Nullable Seat> done);
+    @Nullable
+    Seat assignment(long room, String participant);
+
+    /** Answers {@link Question.Marks} through the log. It does not call back if that fails. */
+    void mark(List<At> marks, Consumer<List<PresenceLog.Event>> done);
 }

@@ -31,13 +31,19 @@ public final class PresenceLog {
     /** {@code next} is the number to go on from, and {@code missed} says that some events are no longer kept. */
     public record Page(List<Event> events, long next, boolean missed) {}
 
-    /** The sequence starts at 1 and rises by one, but for a jump where a snapshot was restored. */
-    public void record(long sequence, Event event) {
+    /** Takes note of a snapshot, which holds no events. */
+    public void skipTo(long sequence) {
         if (sequence != next) {
             blocks.clear();
             newest.clear();
             first = sequence;
+            next = sequence;
         }
+    }
+
+    /** The sequence starts at 1 and rises by one, but for a jump where a snapshot was restored. */
+    public void record(long sequence, Event event) {
+        skipTo(sequence);
         next = sequence + 1;
         newest.add(event);
         if (newest.size() == BLOCK) {

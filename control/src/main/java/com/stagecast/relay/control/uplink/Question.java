@@ -1,8 +1,10 @@
 package com.stagecast.relay.control.uplink;
 
 import com.stagecast.relay.core.directory.CanaryState;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -86,20 +88,35 @@ public sealed interface Question<R> {
     }
 
     /** Asks for the events from a sequence number on, or with 0 only for the next number. */
-    record Presence(long room, long from) implements Question<PresenceLog.Page> {
+    record Presence(long room, long from) implements Question<Presence.Reply> {
+        /** @param era see {@link CellRecords#era} */
+        public record Reply(long era, PresenceLog.Page page) {}
+
         @Override
-        public void writeReply(Writer out, PresenceLog.Page reply) {
-            out.list(
-                    reply.events(),
-                    (w, each) ->
-                            w.text(each.participant()).varint(each.generation()).bool(each.present()));
-            out.varint(reply.next()).bool(reply.missed());
+        public void writeReply(Writer out, Reply reply) {
+            writeEvents(out.varint(reply.era()), reply.page().events());
+            out.varint(reply.page().next()).bool(reply.page().missed());
         }
 
         @Override
-        public PresenceLog.Page readReply(Reader in) {
-            return new PresenceLog.Page(
-                    in.list(r -> new PresenceLog.Event(room, r.text(), r.varint(), r.bool())), in.varint(), in.bool());
+        public Reply readReply(Reader in) {
+            return new Reply(in.varint(), new PresenceLog.Page(readEvents(in, room), in.varint(), in.bool()));
+        }
+    }
+
+    /**
+     * Raises the generations of some participants' presence events to these, or with 0 leaves them. The reply says how
+     * each who has an assignment then stands.
+     */
+    record Marks(long room, List<Seat.At> marks) implements Question<List<PresenceLog.Event>> {
+        @Override
+        public void writeReply(Writer out, List<PresenceLog.Event> reply) {
+            writeEvents(out, reply);
+        }
+
+        @Override
+        public List<PresenceLog.Event> readReply(Reader in) {
+            return readEvents(in, room);
         }
     }
 
@@ -131,6 +148,8 @@ public sealed interface Question<R> {
             case Crowds(List<Long> rooms) -> out.u8(6).list(rooms, Writer::varint);
             case Builds() -> out.u8(20);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
+            case Marks(long room, List<Seat.At> marks) ->
+                out.u8(7).varint(room).list(marks, (w, mark) -> mark.write(w));
         };
     }
 
@@ -143,8 +162,26 @@ public sealed interface Question<R> {
             case 4 -> new Servers();
             case 5 -> new Presence(in.varint(), in.varint());
             case 6 -> new Crowds(in.list(Reader::varint));
+            case 7 -> new Marks(in.varint(), in.list(Seat.At::read));
             case 20 -> new Builds();
             default -> throw new MalformedException("unknown question");
         };
+    }
+
+    private static void writeEvents(Writer out, List<PresenceLog.Event> events) {
+        out.list(
+                events,
+                (w, each) ->
+                        w.text(each.participant()).varint(each.generation()).bool(each.present()));
+    }
+
+    /** Other cells are asked about these, so one that babbles must not get past the bounds. */
+    private static List<PresenceLog.Event> readEvents(Reader in, long room) {
+        List<PresenceLog.Event> events = in.list(r -> new PresenceLog.Event(room, r.text(), r.varint(), r.bool()));
+        if (events.size() > MAX_ITEMS
+                || events.stream().anyMatch(each -> each.participant().length() > Names.MAX_BYTES)) {
+            throw new MalformedException("a reply has too many events, or too long a name");
+        }
+        return events;
     }
 }

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A room server's side of its links to the registry. It passes fence messages between the cell's bridges and the
@@ -84,19 +86,32 @@ public final class Uplink {
             return;
         }
         switch (question) {
-            case Question.Count count -> reply(from, nonce, count, records.count(count.room()));
-            case Question.Crowds crowds -> reply(from, nonce, crowds, crowds(crowds.rooms()));
-            case Question.Servers servers -> reply(from, nonce, servers, records.servers());
+            case Question.Count count -> answer(from, nonce, count, () -> records.count(count.room()));
+            case Question.Crowds crowds -> answer(from, nonce, crowds, () -> crowds(crowds.rooms()));
+            case Question.Servers servers -> answer(from, nonce, servers, records::servers);
             case Question.Builds builds -> reply(from, nonce, builds, builds());
-            case Question.Presence since -> reply(from, nonce, since, presence.read(since.room(), since.from()));
+            case Question.Presence since ->
+                answer(
+                        from,
+                        nonce,
+                        since,
+                        () -> new Question.Presence.Reply(records.era(), presence.read(since.room(), since.from())));
             case Question.Listeners page ->
-                reply(from, nonce, page, records.listeners(page.room(), page.after(), page.limit()));
+                answer(from, nonce, page, () -> records.listeners(page.room(), page.after(), page.limit()));
             case Question.Find find ->
-                records.assignment(
-                        find.room(),
-                        find.participant(),
-                        seat -> reply(from, nonce, find, seat == null ? List.of() : List.of(seat)));
+                answer(
+                        from,
+                        nonce,
+                        find,
+                        () -> Stream.ofNullable(records.assignment(find.room(), find.participant()))
+                                .toList());
+            case Question.Marks marks -> records.mark(marks.marks(), standing -> reply(from, nonce, marks, standing));
         }
+    }
+
+    /** A leader that has been replaced is the last to know, so only the log can say that its records are the cell's. */
+    private <R> void answer(Link to, long nonce, Question<R> question, Supplier<R> reply) {
+        records.catchUp(() -> reply(to, nonce, question, reply.get()));
     }
 
     private List<CellRecords.Crowd> crowds(List<Long> rooms) {

@@ -50,7 +50,7 @@ class DirectoryTest implements Directory.Watcher {
     void keepsTheHighestGenerationInWhateverOrderTheyLand() {
         claim("a", ANA.at(20));
         claim("b", ANA.at(10));
-        assertThat(directory.verdict(ANA.at(10))).isEqualTo(20);
+        assertThat(directory.verdict(bid(ANA, 10))).isEqualTo(20);
         assertThat(serverOf(ANA)).isEqualTo("a");
 
         claim("b", ANA.at(30));
@@ -61,6 +61,42 @@ class DirectoryTest implements Directory.Watcher {
         assertThat(directory.tenure("a").replaced(9)).isEmpty();
         assertThat(directory.page(ROOM, "", 99)).containsOnlyKeys("ana");
         assertThat(events).containsExactly("1 +ana20", "2 +ana30");
+    }
+
+    @Test
+    void listsABidBesideTheSessionThatItMayReplaceAndEndsThatOnlyOnceItIsHeld() {
+        claim("a", ANA.at(10));
+        apply(directory, nextStakes("b", bid(ANA, 20)));
+        assertThat(serverOf(ANA)).isEqualTo("b");
+        assertThat(directory.verdict(bid(ANA, 20))).isEqualTo(10);
+
+        claim("b", ANA.at(0));
+        assertThat(directory.assignment(ROOM, "ana").generation()).isEqualTo(10);
+        assertThat(directory.tenure("a").replaced(9)).isEmpty();
+
+        apply(directory, nextStakes("b", bid(ANA, 30)));
+        claim("b", ANA.at(30));
+        assertThat(directory.tenure("a").replaced(9)).containsExactly(ANA.at(30));
+        assertThat(events).containsExactly("1 +ana10", "2 +ana20", "3 +ana30");
+    }
+
+    @Test
+    void reportsADepartureAboveABidThatWasGivenUp() {
+        claim("a", ANA.at(10));
+        apply(directory, nextStakes("b", bid(ANA, 20)), new Command.Expire(List.of(2L)));
+        claim("a", ANA.at(0));
+
+        assertThat(events).containsExactly("1 +ana10", "2 +ana20", "3 -ana20");
+    }
+
+    @Test
+    void beginsANewEraWhenItIsRecovered() {
+        apply(directory, new Command.NameEra(5), new Command.NameEra(6));
+        assertThat(directory.era()).isEqualTo(5);
+
+        directory.onRecovered(1000);
+        apply(directory, new Command.NameEra(7));
+        assertThat(directory.era()).isEqualTo(7);
     }
 
     @Test
@@ -116,8 +152,8 @@ class DirectoryTest implements Directory.Watcher {
         }
         claim("a", ANA.at(10), new Seat(ROOM, "p0").at(20));
 
-        assertThat(directory.verdict(ANA.at(10))).isEqualTo(Committed.FULL);
-        assertThat(directory.verdict(new Seat(ROOM, "p0").at(20))).isZero();
+        assertThat(directory.verdict(bid(ANA, 10))).isEqualTo(Committed.FULL);
+        assertThat(directory.verdict(bid(new Seat(ROOM, "p0"), 20))).isEqualTo(20);
     }
 
     @Test
@@ -140,7 +176,7 @@ class DirectoryTest implements Directory.Watcher {
             assertThat(directory.listedCount()).isEqualTo(listed.size());
             assertThat(directory.tenures().stream().mapToInt(Tenure::claims).sum())
                     .isEqualTo(listed.stream()
-                            .mapToInt(each -> each.holders().size())
+                            .mapToInt(each -> each.claimants().size())
                             .sum());
         }
     }
@@ -179,6 +215,12 @@ class DirectoryTest implements Directory.Watcher {
             case 1 -> new Command.Expire(List.of(tenure.id()));
             case 2 -> new Command.EndRooms(List.of(seat.room()));
             case 3, 4, 5, 6 -> new Command.Sweep();
+            case 7 -> new Command.Mark(List.of(seat.at(step / 40 + 3)));
+            case 8 -> new Command.NameEra(step / 10_000);
+            case 9, 10, 11, 12, 13, 14 ->
+                nextStakes(
+                        server,
+                        new Seat.Stake(seat, random.nextInt(2) * (2 + step / 40), 3 + step / 40 + random.nextInt(2)));
             default -> nextBatch(server, seat.at(random.nextInt(3) == 0 ? 0 : 2 + step / 40 + random.nextInt(2)));
         };
     }
@@ -186,6 +228,15 @@ class DirectoryTest implements Directory.Watcher {
     private Command nextBatch(String server, Seat.At... seats) {
         Tenure tenure = directory.tenure(server);
         return new Command.Batch(server, tenure.id(), tenure.lastBatch() + 1, List.of(seats));
+    }
+
+    private Command nextStakes(String server, Seat.Stake stake) {
+        Tenure tenure = directory.tenure(server);
+        return new Command.Stakes(server, tenure.id(), tenure.lastBatch() + 1, List.of(stake));
+    }
+
+    private static Seat.Stake bid(Seat seat, long generation) {
+        return new Seat.Stake(seat, 0, generation);
     }
 
     private void claim(String server, Seat.At... seats) {

@@ -16,6 +16,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.log.ReplicatedLog;
@@ -132,6 +133,16 @@ class CellSurveyTest {
         String cursor = presence("").cursor();
         commit(new Write.EndRoom("final"));
         ok(new Write.CreateRoom("final"));
+        Read.PresencePage page = presence(cursor);
+
+        assertThat(page.missed()).isTrue();
+        assertThat(presence(page.cursor()).missed()).isFalse();
+    }
+
+    @Test
+    void tellsAReaderOfPresenceOnceThatACellNumbersItsEventsAfresh() {
+        String cursor = presence("").cursor();
+        east.era++;
         Read.PresencePage page = presence(cursor);
 
         assertThat(page.missed()).isTrue();
@@ -261,6 +272,7 @@ class CellSurveyTest {
         final List<Server> servers = new ArrayList<>();
         final Mesh mesh;
         final Uplink uplink;
+        long era = 1;
 
         RoomServer(Node node) {
             NodeContext context = context(node);
@@ -309,8 +321,23 @@ class CellSurveyTest {
         }
 
         @Override
-        public void assignment(long roomId, String participant, Consumer<Seat> done) {
-            done.accept(seats.get(participant));
+        public Seat assignment(long roomId, String participant) {
+            return seats.get(participant);
+        }
+
+        @Override
+        public void catchUp(Runnable done) {
+            done.run();
+        }
+
+        @Override
+        public long era() {
+            return era;
+        }
+
+        @Override
+        public void mark(List<At> marks, Consumer<List<PresenceLog.Event>> done) {
+            done.accept(List.of());
         }
     }
 

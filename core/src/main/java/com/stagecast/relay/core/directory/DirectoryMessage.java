@@ -4,10 +4,11 @@ import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a voice server and its cell's directory say to each other. Any of it may be lost or repeated.
+ * What a cell's directory and its voice servers and bridges say to each other. Any of it may be lost or repeated.
  *
  * <p>A server holds its claims under a tenure, which ends when it falls silent or starts again. Within a tenure it
  * numbers its batches, and the directory applies each once and in order.
@@ -19,8 +20,12 @@ public sealed interface DirectoryMessage {
     /** Leaves room in a datagram for the other fields of a message that lists seats. */
     int MAX_SEAT_BYTES = 1150;
 
-    /** A server is alive. It goes to every member, and the leader answers at once, without the log. */
-    record Heartbeat(Vitals vitals) implements DirectoryMessage {}
+    /**
+     * A server is alive. It goes to every member, and the leader answers at once, without the log.
+     *
+     * @param tenure the one under which its claims are on record, or 0 while it is catching up
+     */
+    record Heartbeat(Vitals vitals, boolean hasClaims, long tenure) implements DirectoryMessage {}
 
     /** The sender leads, and has this tenure on record for the server, or 0. */
     record Leading(long tenure) implements DirectoryMessage {}
@@ -30,15 +35,13 @@ public sealed interface DirectoryMessage {
 
     record Opened(long nonce, long tenure) implements DirectoryMessage {}
 
-    /** Claims seats under their generations, and releases those with generation 0. Numbers start at 1. */
-    record Batch(long tenure, long number, List<Seat.At> seats) implements DirectoryMessage {}
+    /** States all that the server now claims of some seats. Numbers start at 1. */
+    record Batch(long tenure, long number, List<Seat.Stake> seats) implements DirectoryMessage {}
 
-    /**
-     * A batch is in the log. For each of its seats: 0 if the server holds it as it asked, {@link #FULL} if there is no
-     * room for it, or else the higher generation that stands.
-     */
+    /** A batch is in the log. For each of its seats: the generation that ends all lower ones, or {@link #FULL}. */
     record Committed(long tenure, long number, List<Long> verdicts) implements DirectoryMessage {
-        public static final long FULL = 1;
+        /** There was no room for it. */
+        public static final long FULL = 0;
     }
 
     /** The tenure is over, and so are its claims. */
@@ -47,33 +50,50 @@ public sealed interface DirectoryMessage {
     /** Seats of this server that higher generations have taken. It is repeated until the server releases them. */
     record Replaced(List<Seat.At> winners) implements DirectoryMessage {}
 
+    /** Bids have been made for these seats of this server. It is said once. */
+    record Contested(List<Seat.At> bids) implements DirectoryMessage {}
+
+    /** Asks a bridge about a voice server that a member does not hear. */
+    record Missing(String server) implements DirectoryMessage {}
+
+    /** Whether the bridge hears it. */
+    record Sighting(String server, boolean seen) implements DirectoryMessage {}
+
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat(Vitals vitals) -> vitals.write(out.u8(1)).choice(vitals.canary());
+            case Heartbeat(Vitals vitals, boolean hasClaims, long tenure) ->
+                vitals.write(out.u8(1)).choice(vitals.canary()).bool(hasClaims).varint(tenure);
             case Leading(long tenure) -> out.u8(2).varint(tenure);
             case Open(long nonce) -> out.u8(3).u64(nonce);
             case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
-            case Batch(long tenure, long number, List<Seat.At> seats) ->
+            case Batch(long tenure, long number, List<Seat.Stake> seats) ->
                 out.u8(5).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
             case Committed(long tenure, long number, List<Long> verdicts) ->
                 out.u8(6).varint(tenure).varint(number).list(verdicts, Writer::varint);
             case Expired(long tenure) -> out.u8(7).varint(tenure);
             case Replaced(List<Seat.At> winners) -> out.u8(8).list(winners, (to, seat) -> seat.write(to));
+            case Contested(List<Seat.At> bids) -> out.u8(11).list(bids, (to, seat) -> seat.write(to));
+            case Missing(String server) -> out.u8(9).text(server);
+            case Sighting(String server, boolean seen) ->
+                out.u8(10).text(server).bool(seen);
         };
     }
 
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Heartbeat(Vitals.read(in).with(CanaryState.read(in)));
+            case 1 -> new Heartbeat(Vitals.read(in).with(CanaryState.read(in)), in.bool(), in.varint());
             case 2 -> new Leading(in.varint());
             case 3 -> new Open(in.u64());
             case 4 -> new Opened(in.u64(), in.varint());
-            case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.At::read));
+            case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.Stake::read));
             case 6 -> new Committed(in.varint(), in.varint(), in.list(Reader::varint));
             case 7 -> new Expired(in.varint());
             case 8 -> new Replaced(in.list(Seat.At::read));
+            case 9 -> new Missing(in.text());
+            case 10 -> new Sighting(in.text(), in.bool());
+            case 11 -> new Contested(in.list(Seat.At::read));
             default -> throw new MalformedException("unknown directory message");
         };
     }
@@ -81,5 +101,26 @@ public sealed interface DirectoryMessage {
     /** An upper bound on what a seat adds to a message that lists it, or to the answer. */
     static int bytesOf(Seat seat) {
         return new Writer().varint(seat.room()).text(seat.participant()).length() + Long.BYTES + 1;
+    }
+
+    /** Cuts a list of seats into those that fit a message. */
+    static List<List<Seat.At>> inParts(List<Seat.At> seats) {
+        List<List<Seat.At>> parts = new ArrayList<>();
+        int bytes = 0;
+        for (Seat.At each : seats) {
+            int more = bytesOf(each.seat());
+            if (parts.isEmpty() || bytes + more > MAX_SEAT_BYTES) {
+                parts.add(new ArrayList<>());
+                bytes = 0;
+            }
+            parts.getLast().add(each);
+            bytes += more;
+        }
+        return parts;
+    }
+
+    /** An upper bound for a stake, which seldom has two generations. */
+    static int bytesOf(Seat.Stake stake) {
+        return bytesOf(stake.seat()) + (stake.held() == 0 || stake.bid() == 0 ? 1 : Long.BYTES + 1);
     }
 }

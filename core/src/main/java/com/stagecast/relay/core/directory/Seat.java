@@ -16,6 +16,28 @@ public record Seat(long room, String participant) {
         }
     }
 
+    /**
+     * What one voice server claims of this seat, with 0 for nothing.
+     *
+     * @param held the generation of a session that its client has taken up, which ends all lower ones
+     * @param bid that of a join which may yet be refused or given up, and which ends none
+     */
+    public record Stake(Seat seat, long held, long bid) {
+        public long highest() {
+            return Math.max(held, bid);
+        }
+
+        public void write(Writer out) {
+            seat.at(held).write(out);
+            out.varint(bid);
+        }
+
+        public static Stake read(Reader in) {
+            At held = At.read(in);
+            return new Stake(held.seat(), held.generation(), in.varint());
+        }
+    }
+
     public At at(long generation) {
         return new At(this, generation);
     }

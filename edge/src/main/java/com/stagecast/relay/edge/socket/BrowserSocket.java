@@ -29,6 +29,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     private static final int MAX_QUESTION_CHARS = 32;
     private static final String ORDER = "!";
 
+    /** The token and the first question, which may arrive long after their client has given up. */
+    private static final int UNASKED_MESSAGES = 2;
+
     /** A socket that only stands by has no news, and must just be seen to live. */
     private static final int STANDBY_STATUS_EVERY_S = 3;
 
@@ -38,7 +41,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     private volatile @Nullable Channel channel;
     private volatile Statuses.@Nullable Question question;
     private volatile boolean standsBy;
+    private volatile boolean answered;
     private boolean introduced;
+    private int received;
     private int seconds;
 
     private String credential = "";
@@ -63,6 +68,9 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     @Override
     void onMessage(WebSocketFrame message) {
+        if (!answered && ++received > UNASKED_MESSAGES) {
+            sockets.env.post(this::onAnswered);
+        }
         if (message instanceof TextWebSocketFrame text) {
             onText(text.text());
         } else if (!introduced) {
@@ -78,6 +86,13 @@ final class BrowserSocket extends SocketHandler implements Client {
             });
         } else {
             counters.dropped("malformed").increment();
+        }
+    }
+
+    private void onAnswered() {
+        answered = session != null;
+        if (session instanceof SocketListener listener) {
+            listener.onAnswered();
         }
     }
 

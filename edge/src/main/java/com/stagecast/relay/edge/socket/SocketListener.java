@@ -72,6 +72,10 @@ final class SocketListener implements LocalListeners.Events, Session {
         }
     }
 
+    void onAnswered() {
+        handle().takeUp();
+    }
+
     void onOrder(String order) {
         long nowNs = sockets.env.nowNs();
         if (seated || place == null) {

@@ -104,6 +104,7 @@ final class Player implements Session, Connection.Events {
         keyed = new Keyed(format, new Track(playback.env, connection, format, Reports.Share.EVEN));
         cohort.stream.tracks.add(keyed.track());
         shareKeys();
+        admission.seat().takeUp();
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -19,9 +20,11 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -66,6 +69,7 @@ public final class Bridge implements Machine, FrameSink {
         rollCall = new RollCall(env);
         mesh.on(Topic.ROLL, rollCall::onAnswer);
         mesh.on(Topic.FENCE, voter::onMessage);
+        mesh.on(Topic.DIRECTORY, this::onMissing);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() == Role.BROKER) {
                 creditDistance(from);
@@ -114,6 +118,16 @@ public final class Bridge implements Machine, FrameSink {
         census.node(self.name());
         mesh.links(Role.VOICE).stream().filter(Link::isUp).forEach(link -> census.node(link.node()));
         census.finish();
+    }
+
+    /** A voice server that its directory does not hear is not dead while it gets audio from here. */
+    private void onMissing(Link from, Reader in) {
+        if (from.role() != Role.DIRECTORY
+                || !(DirectoryMessage.read(in) instanceof DirectoryMessage.Missing(String server))) {
+            throw new MalformedException("not a directory's question for a bridge");
+        }
+        Link link = mesh.link(server, Role.VOICE);
+        from.send(new DirectoryMessage.Sighting(server, link != null && link.isUp()).write(new Writer()));
     }
 
     private void onDemand(long room, boolean wanted) {

@@ -11,6 +11,9 @@ public final class Claim {
     long generation;
     State state;
 
+    /** Whether it is a join that may yet be given up, and so must end no other session. */
+    boolean isBid;
+
     /** A later claim on the same seat, as when a listener joins again. */
     @Nullable
     Claim next;
@@ -41,6 +44,9 @@ public final class Claim {
 
         /** The participant has joined again, here or elsewhere in the cell. The claim has been released. */
         void onReplaced();
+
+        /** The participant has begun to join again, so this claim's listener has probably gone. */
+        default void onContested() {}
     }
 
     Claim(Seat seat, long generation, State state, Holder holder) {

@@ -24,11 +24,21 @@ final class ClaimTable {
 
     /** 0 if the seat is not claimed. */
     long highestGeneration(Seat seat) {
-        long highest = 0;
+        return stake(seat).highest();
+    }
+
+    /** The highest of each kind of claim on a seat. */
+    Seat.Stake stake(Seat seat) {
+        long held = 0;
+        long bid = 0;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
-            highest = Math.max(highest, claim.generation);
+            if (claim.isBid) {
+                bid = Math.max(bid, claim.generation);
+            } else {
+                held = Math.max(held, claim.generation);
+            }
         }
-        return highest;
+        return new Seat.Stake(seat, held, bid);
     }
 
     void add(Claim claim) {

@@ -53,6 +53,10 @@ final class Outbox {
     private long nonce;
     private long tenure;
     private long lastNumber;
+
+    /** The batch that completes the record, after a new tenure or an outage. */
+    private long caughtUpAt = Long.MAX_VALUE;
+
     private long heartbeatAtNs;
     private long batchAtNs;
     private long resendAtNs;
@@ -61,13 +65,14 @@ final class Outbox {
     interface Seats {
         Iterable<Seat> all();
 
-        /** The highest generation under which a seat is claimed, or 0. */
-        long generation(Seat seat);
+        Seat.Stake stake(Seat seat);
 
         /** See {@link Committed} for the verdict. */
-        void onVerdict(Seat.At asked, long verdict);
+        void onVerdict(Seat.Stake asked, long verdict);
 
         void onReplaced(Seat.At winner);
+
+        void onContested(Seat.At bid);
     }
 
     Outbox(Env env, Mesh mesh, Seats seats) {
@@ -83,7 +88,7 @@ final class Outbox {
 
     void changed(Seat seat, boolean wasClaimed) {
         boolean told = changed.getOrDefault(seat, wasClaimed);
-        if (seats.generation(seat) == 0 && !told) {
+        if (seats.stake(seat).highest() == 0 && !told) {
             changed.remove(seat);
         } else {
             changed.put(seat, told);
@@ -101,14 +106,23 @@ final class Outbox {
             case Committed committed when committed.tenure() == tenure -> onCommitted(committed);
             case DirectoryMessage.Expired expired when expired.tenure() == tenure && tenure != 0 -> startOver();
             case DirectoryMessage.Replaced(List<Seat.At> winners) -> winners.forEach(seats::onReplaced);
+            case DirectoryMessage.Contested(List<Seat.At> bids) -> bids.forEach(seats::onContested);
             default -> env.counters().dropped("stale_directory_message").increment();
         }
     }
 
     long onTick(long now, boolean fed) {
+        if (tenure == 0 || !isAvailable()) {
+            caughtUpAt = Long.MAX_VALUE;
+        } else if (changed.isEmpty()) {
+            caughtUpAt = Math.min(caughtUpAt, lastNumber);
+        }
         if (now >= heartbeatAtNs) {
             heartbeatAtNs = now + HEARTBEAT_NS;
-            new DirectoryMessage.Heartbeat(Vitals.of(env, fed)).write(out);
+            boolean caughtUp = lastNumber - unanswered.size() >= caughtUpAt;
+            new DirectoryMessage.Heartbeat(
+                            Vitals.of(env, fed), toldClaimed > 0 || !changed.isEmpty(), caughtUp ? tenure : 0)
+                    .write(out);
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());
@@ -156,7 +170,7 @@ final class Outbox {
             unanswered.removeFirst();
             resendAtNs = env.nowNs() + RESEND_NS;
             for (int i = 0; i < verdicts.size(); i++) {
-                if (batch.seats().get(i).generation() != 0) {
+                if (batch.seats().get(i).highest() != 0) {
                     seats.onVerdict(batch.seats().get(i), verdicts.get(i));
                 }
             }
@@ -168,6 +182,7 @@ final class Outbox {
         env.counters().get("directory_tenures_lost_total").increment();
         tenure = 0;
         lastNumber = 0;
+        caughtUpAt = Long.MAX_VALUE;
         nonce = env.random().nextLong();
         unanswered.clear();
         earlyAnswers.clear();
@@ -181,24 +196,23 @@ final class Outbox {
         return tenure != 0 && !changed.isEmpty() && unanswered.size() < DirectoryMessage.WINDOW;
     }
 
-    private List<Seat.At> takeChanged() {
-        List<Seat.At> taken = new ArrayList<>();
+    private List<Seat.Stake> takeChanged() {
+        List<Seat.Stake> taken = new ArrayList<>();
         int bytes = 0;
         while (!changed.isEmpty()) {
-            Seat seat = changed.firstEntry().getKey();
-            bytes += DirectoryMessage.bytesOf(seat);
+            Seat.Stake stake = seats.stake(changed.firstEntry().getKey());
+            bytes += DirectoryMessage.bytesOf(stake);
             if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
                 break;
             }
             boolean told = changed.pollFirstEntry().getValue();
-            long generation = seats.generation(seat);
-            toldClaimed += (generation == 0 ? 0 : 1) - (told ? 1 : 0);
-            taken.add(seat.at(generation));
+            toldClaimed += (stake.highest() == 0 ? 0 : 1) - (told ? 1 : 0);
+            taken.add(stake);
         }
         return taken;
     }
 
-    private void sendNew(List<Seat.At> taken) {
+    private void sendNew(List<Seat.Stake> taken) {
         if (unanswered.isEmpty()) {
             resendAtNs = env.nowNs() + RESEND_NS;
         }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The server picks a join's generation: the time at which the join began, in microseconds, or more if a receipt or the directory
  * shows a higher one. The directory keeps the highest. So committing twice is the same as once, and a join that its
- * client gave up on cannot, by landing late, unseat the attempt that followed it.
+ * client gave up on cannot, by landing late, unseat the attempt that followed it. Nor does it unseat any other: a join is
+ * only a bid until it is {@linkplain #takeUp taken up}.
  */
 public final class Roster {
     /** Outlasts the election of a new leader, and leaves a refused client time to try another cell. */
@@ -62,18 +63,25 @@ public final class Roster {
             }
 
             @Override
-            public long generation(Seat seat) {
-                return claims.highestGeneration(seat);
+            public Seat.Stake stake(Seat seat) {
+                return claims.stake(seat);
             }
 
             @Override
-            public void onVerdict(Seat.At asked, long verdict) {
+            public void onVerdict(Seat.Stake asked, long verdict) {
                 settle(asked, verdict);
             }
 
             @Override
             public void onReplaced(Seat.At winner) {
                 yieldTo(winner);
+            }
+
+            @Override
+            public void onContested(Seat.At bid) {
+                claims.on(bid.seat()).stream()
+                        .filter(claim -> claim.state == Claim.State.HELD && claim.generation < bid.generation())
+                        .forEach(claim -> claim.holder.onContested());
             }
         });
         mesh.on(Topic.DIRECTORY, (link, in) -> {
@@ -99,12 +107,21 @@ public final class Roster {
             generation = shown.generation() + 1;
         }
         Claim claim = add(seat, generation, isCanary(seat) ? Claim.State.SIGNING : Claim.State.COMMITTING, holder);
+        claim.isBid = !isCanary(seat);
         if (isCanary(seat)) {
             toSign.add(claim);
         } else {
             committingSinceNs.put(claim, env.nowNs());
         }
         return claim;
+    }
+
+    /** The client of an acknowledged join has shown that it is there, so the participant's earlier sessions end. */
+    public void takeUp(Claim claim) {
+        if (claim.isBid && claim.state == Claim.State.HELD) {
+            claim.isBid = false;
+            outbox.changed(claim.seat(), true);
+        }
     }
 
     /** Takes over an assignment that a ticket proves. It is good at once, and the directory is told when it can be. */
@@ -195,28 +212,26 @@ public final class Roster {
         return genuine;
     }
 
-    private void settle(Seat.At asked, long verdict) {
-        if (verdict > asked.generation()) {
-            yieldTo(asked.seat().at(verdict));
-            return;
-        }
+    private void settle(Seat.Stake asked, long settled) {
         for (Claim claim : claims.on(asked.seat())) {
-            if (claim.state == Claim.State.COMMITTING && claim.generation == asked.generation()) {
-                if (verdict == DirectoryMessage.Committed.FULL) {
-                    refuse(claim, Reason.OVERLOADED, "directory_full");
-                } else {
-                    committingSinceNs.remove(claim);
-                    claim.state = Claim.State.SIGNING;
-                    toSign.add(claim);
-                }
+            claim.isBid &= claim.generation != settled;
+            if (claim.state != Claim.State.COMMITTING || claim.generation > asked.bid() || claim.generation < settled) {
+                continue;
+            }
+            if (settled == DirectoryMessage.Committed.FULL) {
+                refuse(claim, Reason.OVERLOADED, "directory_full");
+            } else if (claim.generation < asked.bid()) {
+                refuse(claim, Reason.UNAVAILABLE, "overtaken");
+            } else {
+                committingSinceNs.remove(claim);
+                claim.state = Claim.State.SIGNING;
+                toSign.add(claim);
             }
         }
-        if (verdict == 0) {
-            yieldTo(asked);
-        }
+        yieldTo(asked.seat().at(settled));
     }
 
-    /** Ends the claims on a seat that are below a committed generation. */
+    /** Ends the claims on a seat that are below a settled generation. */
     private void yieldTo(Seat.At winner) {
         for (Claim claim : claims.on(winner.seat())) {
             if (claim.generation >= winner.generation() || claim.state == Claim.State.RELEASED) {

@@ -43,6 +43,9 @@ public final class LocalListeners {
     public interface Handle {
         void close();
 
+        /** The client has shown that it got the answer to its join. Only then are the participant's other sessions ended. */
+        default void takeUp() {}
+
         /** Has a new receipt signed, if this is a seat and its listener sits. */
         default void renew(Consumer<byte[]> done) {}
     }
@@ -157,6 +160,13 @@ public final class LocalListeners {
                 admission.refuse(this, Reason.BAD_TOKEN);
             } else if (admission.standBy(shown, this) != null) {
                 events.onStandingBy(shown.pass().room(), shown.pass().participant());
+            }
+        }
+
+        @Override
+        public void takeUp() {
+            if (seat != null) {
+                seats.takeUp(seat);
             }
         }
 

@@ -55,6 +55,7 @@ final class RemoteSeat extends Seat {
     private String behind = NOBODY;
     private Reply.@Nullable Advice toRepeat;
     private boolean drawnForPanel;
+    private boolean inDoubt;
     private byte repeats;
     private byte reportSerial;
 
@@ -130,6 +131,9 @@ final class RemoteSeat extends Seat {
         } else if (!from.equals(session.peer())) {
             onNewAddress(from, request, nowNs);
         } else {
+            if (inDoubt) {
+                onStillThere(request instanceof Request.Proof proof ? proof.after() : Mark.NONE, nowNs);
+            }
             switch (request) {
                 case Request.Ping ping -> onPing(ping, nowNs);
                 case Request.Resend resend -> onResend(resend, nowNs);
@@ -150,6 +154,20 @@ final class RemoteSeat extends Seat {
         audience.broadcast.remove(this);
         server.panel.remove(this);
         server.forget(session, reason);
+    }
+
+    /**
+     * Audio waits until the listener has answered, which costs one that is there a round trip and no frame. A crowd that
+     * rejoins would otherwise be sent everything twice, until its first pings had got through the jam.
+     */
+    @Override
+    public void onContested() {
+        if (state() == State.SEATED) {
+            inDoubt = true;
+            server.panel.remove(this);
+            place(server.env.nowNs());
+            server.send(session, new Reply.Challenge(0));
+        }
     }
 
     @Override
@@ -192,7 +210,13 @@ final class RemoteSeat extends Seat {
     }
 
     private void onPing(Request.Ping ping, long nowNs) {
-        greeting = null;
+        if (greeting != null) {
+            greeting = null;
+            seats().takeUp(this);
+            if (state() == State.CLOSED) {
+                return;
+            }
+        }
         leaseEndNs = nowNs + LEASE_NS;
         repeats = (byte) ping.repeats();
         Experience report = ping.experience();
@@ -262,6 +286,9 @@ final class RemoteSeat extends Seat {
     private void onNewAddress(Address from, Request request, long nowNs) {
         if (server.addressChecks.prove(session.id(), from, request)) {
             session.moveTo(from);
+            if (inDoubt) {
+                onStillThere(Mark.NONE, nowNs);
+            }
             if (wave != null) {
                 wave.refresh(this);
             }
@@ -279,6 +306,14 @@ final class RemoteSeat extends Seat {
         }
     }
 
+    private void onStillThere(Mark after, long nowNs) {
+        inDoubt = false;
+        place(nowNs);
+        if (!after.equals(Mark.NONE)) {
+            catchUp(after, Mark.LAST, nowNs);
+        }
+    }
+
     private void catchUp(Mark after, Mark upTo, long nowNs) {
         spentUntilNs += ALLOWANCE.costNs() * audience.broadcast.catchUp(this, after, upTo, nowNs);
     }
@@ -289,7 +324,7 @@ final class RemoteSeat extends Seat {
 
     private void place(long nowNs) {
         boolean playsUnasked = wave != null && wave.plays && wave.standsBy();
-        place(state() == State.SEATED || (nowNs < coverEndNs && !playsUnasked) ? "" : behind, nowNs);
+        place((state() == State.SEATED && !inDoubt) || (nowNs < coverEndNs && !playsUnasked) ? "" : behind, nowNs);
     }
 
     private void place(String waitingFor, long nowNs) {

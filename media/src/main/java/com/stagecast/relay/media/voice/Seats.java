@@ -10,8 +10,11 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ final class Seats {
     private final DeadAir deadAir;
     private final Rules rules;
     private final Queue<Seat> round = new ArrayDeque<>(); // closed seats drop out when their turn comes
+    private final Set<Seat> bidders = new LinkedHashSet<>(); // acknowledged, and not yet taken up
     private final int[] counts = new int[Seat.State.CLOSED.ordinal()];
     private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
     private int leftInRound;
@@ -83,10 +87,21 @@ final class Seats {
         Reason objection = rules.objection(seat.pass());
         if (objection != null) {
             close(seat, objection);
-        } else if (list(seat)) {
+        } else {
+            bidders.add(seat);
             setState(seat, Seat.State.SEATED);
             env.counters().get("joins_total").add(weight(seat));
             seat.onJoined(receipt);
+        }
+    }
+
+    /**
+     * The listener has answered the acknowledgement of its join. Only now does that replace the participant's other sessions:
+     * until then its client may have given it up, or have been gone before the request arrived.
+     */
+    void takeUp(Seat seat) {
+        if (bidders.remove(seat) && list(seat)) {
+            roster.takeUp(Objects.requireNonNull(seat.claim));
         }
     }
 
@@ -119,6 +134,7 @@ final class Seats {
         if (seat.claim != null) {
             roster.release(seat.claim);
         }
+        bidders.remove(seat);
         seat.audience.seats.remove(seat);
         audiences.release(seat.audience);
         seat.onClosed(reason);
@@ -137,6 +153,11 @@ final class Seats {
             if (seat != null && rules.isRemoved(seat.pass())) {
                 close(seat, Reason.REMOVED);
             }
+            bidders.stream()
+                    .filter(bidder ->
+                            bidder.participant.equals(removed.participant()) && rules.isRemoved(bidder.pass()))
+                    .toList()
+                    .forEach(bidder -> close(bidder, Reason.REMOVED));
         }
     }
 

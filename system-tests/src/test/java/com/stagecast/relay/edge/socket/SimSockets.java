@@ -65,6 +65,7 @@ final class SimSockets {
         private final EmbeddedChannel decoder = new EmbeddedChannel(new WebSocket13FrameDecoder(false, false, 8192));
         private final Events events;
         private boolean left;
+        private boolean silent;
 
         private Line(String server, BrowserSocket handler, String credential, Events events) {
             this.server = server;
@@ -77,9 +78,14 @@ final class SimSockets {
         }
 
         void say(String text) {
-            if (channel.isOpen()) {
+            if (channel.isOpen() && !silent) {
                 channel.writeInbound(new TextWebSocketFrame(text));
             }
+        }
+
+        /** Nothing more arrives from the client, not even its goodbye. */
+        void fallSilent() {
+            silent = true;
         }
 
         void close() {

@@ -11,6 +11,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.rig.Scale;
@@ -32,7 +33,9 @@ import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A simulated cluster with one room, a caster who talks all the time, and listeners that a test can look at. */
@@ -146,6 +149,16 @@ final class Show {
     Injection inject(Fault.Kind kind, List<Node> victims) {
         Fault fault = new Fault(kind, Fault.Target.MACHINE, Fault.Pick.ALL, "", 0.3, 700 * MS, 0.2, SECOND);
         return rig.injector().inject(fault, victims);
+    }
+
+    /** Cuts a node from these others, in place of any earlier cut. */
+    void cut(Node node, List<Node> from) {
+        Set<String> names = from.stream().map(Node::name).collect(Collectors.toSet());
+        cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, names, 0, 0));
+    }
+
+    Node serverOf(Fan fan) {
+        return cluster.node(fan.seat().server()).node();
     }
 
     long total(Role role, String counter) {

@@ -52,7 +52,9 @@ class KeptCredentialsTest {
         Rogue standby = withTicket(1, ticket);
         assertThat(lastReply(standby)).isInstanceOf(Reply.Welcome.class);
 
-        Ticket newer = joined(join(2, "ann")).ticket();
+        Rogue second = join(2, "ann");
+        Ticket newer = joined(second).ticket();
+        say(second, new Request.Ping(1, true, 0, "", "", 0));
         run(1);
 
         assertThat(refusalOfListener(standby)).isEqualTo(Reason.REPLACED);

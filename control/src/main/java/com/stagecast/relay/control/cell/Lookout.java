@@ -1,0 +1,130 @@
+package com.stagecast.relay.control.cell;
+
+import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.DirectoryMessage.Heartbeat;
+import com.stagecast.relay.core.directory.DirectoryMessage.Sighting;
+import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * What a member knows of its cell's voice servers. One that it does not hear may be dead, or cut off and playing on.
+ * Audio reaches a server only through a bridge, so the bridges are asked which.
+ */
+final class Lookout {
+    private static final long ASK_AFTER_NS = 500 * Timing.MS;
+
+    /** By then a bridge has missed a server that died, and has been asked again. */
+    private static final long MISSED_AFTER_NS = 1250 * Timing.MS;
+
+    private static final long SIGHTING_LIFE_NS = Timing.SECOND;
+
+    /** A dead server's claims end by then, unless the directory had no leader. */
+    private static final long CLAIMS_END_NS = 6 * Timing.SECOND;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final String cell;
+    private final Directory directory;
+    private final Map<String, Dated<Heartbeat>> heartbeats = new HashMap<>();
+    private final Map<Witness, Dated<Sighting>> sightings = new HashMap<>();
+    private final Writer out = new Writer();
+
+    private record Dated<T>(T word, long atNs) {}
+
+    private record Witness(String bridge, String server) {}
+
+    Lookout(NodeContext context, Mesh mesh, Directory directory) {
+        env = context.env();
+        cell = context.self().cell();
+        this.mesh = mesh;
+        this.directory = directory;
+    }
+
+    void onHeartbeat(String server, Heartbeat heartbeat) {
+        heartbeats.put(server, new Dated<>(heartbeat, env.nowNs()));
+    }
+
+    void onSighting(String bridge, Sighting sighting) {
+        if (mesh.catalog().node(sighting.server()) != null) {
+            sightings.put(new Witness(bridge, sighting.server()), new Dated<>(sighting, env.nowNs()));
+        }
+    }
+
+    void onRound() {
+        heartbeats.keySet().removeIf(server -> mesh.catalog().node(server) == null);
+        sightings.values().removeIf(sighting -> env.nowNs() - sighting.atNs() > SIGHTING_LIFE_NS);
+        names(Role.VOICE).filter(server -> silentNs(server) >= ASK_AFTER_NS).forEach(server -> {
+            new DirectoryMessage.Missing(server).write(out);
+            mesh.links(Role.BRIDGE).forEach(bridge -> bridge.send(out));
+        });
+    }
+
+    Vitals vitals(String server) {
+        Dated<Heartbeat> last = heartbeats.get(server);
+        return last == null ? Vitals.UNKNOWN : last.word().vitals();
+    }
+
+    /** Whether a bridge has missed a server too, and none hears it; or it is no server of the cell any more. */
+    boolean seemsDead(String server) {
+        return mesh.catalog().node(server) == null
+                || (names(Role.BRIDGE).anyMatch(bridge -> says(bridge, server, false))
+                        && names(Role.BRIDGE).noneMatch(bridge -> says(bridge, server, true)));
+    }
+
+    /** Whether the list is right, as far as anybody that this member hears can tell. */
+    boolean isCurrent() {
+        return names(Role.VOICE)
+                .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
+                        ? isOnRecord(server) && vitals(server).strayPeers() == 0
+                        : seemsDead(server) && !hasGhosts(server));
+    }
+
+    /** Whether it is sure that nobody hears without a claim on record. It is not while a bridge is missing too. */
+    boolean accountsForAll() {
+        return names(Role.VOICE)
+                .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
+                        ? isOnRecord(server)
+                        : names(Role.BRIDGE).allMatch(bridge -> says(bridge, server, false)));
+    }
+
+    private boolean isOnRecord(String server) {
+        Heartbeat last = Objects.requireNonNull(heartbeats.get(server)).word();
+        Tenure tenure = directory.tenure(server);
+        return (tenure != null && tenure.id() == last.tenure()) || (!last.hasClaims() && claims(server) == 0);
+    }
+
+    private boolean hasGhosts(String server) {
+        return claims(server) > 0 && silentNs(server) > CLAIMS_END_NS;
+    }
+
+    private int claims(String server) {
+        Tenure tenure = directory.tenure(server);
+        return tenure == null ? 0 : tenure.claims();
+    }
+
+    private boolean says(String bridge, String server, boolean seen) {
+        Dated<Sighting> last = sightings.get(new Witness(bridge, server));
+        return last != null && last.word().seen() == seen;
+    }
+
+    private long silentNs(String server) {
+        Dated<Heartbeat> last = heartbeats.get(server);
+        return last == null ? Long.MAX_VALUE : env.nowNs() - last.atNs();
+    }
+
+    private Stream<String> names(Role role) {
+        return mesh.catalog().nodes(role, cell).stream().map(Node::name);
+    }
+}
