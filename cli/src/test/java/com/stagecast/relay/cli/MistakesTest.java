@@ -3,6 +3,8 @@ package com.stagecast.relay.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -122,6 +125,40 @@ class MistakesTest {
         words.add("--overwrite");
         assertThat(run(words.toArray()).status()).isZero();
         assertThat(Files.size(file)).isGreaterThan("precious".length());
+    }
+
+    @Test
+    void aBackupGoesThroughAPipeOrALinkAndLeavesItInPlace(@TempDir Path own) throws Exception {
+        Path pipe = own.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Process reader = new ProcessBuilder("cat", pipe.toString()).start();
+        try {
+            assertThat(run("records", "backup", pipe).status()).isZero();
+            assertThat(Files.isRegularFile(pipe)).isFalse();
+            assertThat(Archive.read(reader.getInputStream().readAllBytes()).group())
+                    .isEqualTo("registry");
+        } finally {
+            reader.destroy();
+        }
+
+        Path link = Files.createSymbolicLink(own.resolve("link"), own.resolve("target"));
+        assertThat(run("records", "backup", link).status()).isZero();
+        assertThat(link).isSymbolicLink();
+        assertThat(own.resolve("target")).isNotEmptyFile();
+    }
+
+    @Test
+    void recordsAreNotReplacedBesideARunningGroupOrByAnotherClustersBackup(@TempDir Path own) throws IOException {
+        Path file = own.resolve("backup");
+        assertThat(run("records", "backup", file).status()).isZero();
+        assertThat(run("records", "restore", "--node", "core-1", file).err()).contains("registry is running");
+
+        Archive backup = Archive.read(Files.readAllBytes(file));
+        byte[] otherKey = SigningKey.generate(new Random(1)).publicKey();
+        Archive.Origin other = new Archive.Origin(0, otherKey, 1);
+        Files.write(file, new Archive("registry", other, new byte[0], backup.state(), List.of()).toBytes());
+        assertThat(run("records", "restore", "--node", "core-1", file).err()).contains("another cluster");
     }
 
     private static Result listenIn(String cell) {

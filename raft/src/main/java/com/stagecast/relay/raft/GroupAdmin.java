@@ -70,8 +70,9 @@ public final class GroupAdmin implements AutoCloseable {
                 members.stream().filter(member -> !current.contains(member)).toList();
         for (Member newcomer : newcomers) {
             if (current.stream().anyMatch(member -> member.name().equals(newcomer.name()))) {
-                throw new IOException(newcomer.name() + " has another address in " + group.name()
-                        + ", and a member keeps its address. Give the node a new name as well");
+                throw new IOException(
+                        newcomer.name() + " has another address in " + group.name()
+                                + ", and a member keeps its address. Give the node a new name as well, or see `stagecast records recover`");
             }
             if (!answering.contains(newcomer.name())) {
                 throw new IOException(newcomer.name() + " does not answer. Start it first");
@@ -176,9 +177,10 @@ public final class GroupAdmin implements AutoCloseable {
 
     private byte[] callLeader(List<Standing> answers, Call call, byte[] request) throws IOException {
         Standing leader = leaderAmong(answers);
-        Member target = leader.members().stream()
+        // It has moved if the file and its log differ, and the file is then the one to know where.
+        Member target = Stream.concat(members.stream(), leader.members().stream())
                 .filter(member -> member.name().equals(leader.name()))
-                .findAny()
+                .findFirst()
                 .orElseThrow(() -> new IOException(leader.name() + " is leaving " + group.name() + "; try again"));
         try {
             return caller.call(target, call, request, COMMAND_LIMIT).join();

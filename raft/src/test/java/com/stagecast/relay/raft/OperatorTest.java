@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -286,6 +288,62 @@ class OperatorTest {
             group.start("m2");
 
             assertThatThrownBy(group::setMembers).hasMessageContaining("m2 has another address");
+        }
+    }
+
+    @Test
+    void anOnlyMemberThatHasMovedIsBackedUpAndAfterARecoveryGrows() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("first");
+            group.stopAll();
+            group.seeds.set(0, TestGroup.newMember("m0"));
+            group.startAll().leader();
+            try (GroupAdmin admin = group.admin()) {
+                assertThat(admin.backup().state()).asString(UTF_8).contains("first");
+            }
+
+            group.stopAll();
+            group.seeds.addAll(List.of(TestGroup.newMember("new1"), TestGroup.newMember("new2")));
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
+            assertThat(group.startAll().settledLines()).contains("first");
+        }
+    }
+
+    @Test
+    void aSurvivorFindsTheOneThatWasRestoredAtAnotherAddress() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.writeUntilCompacted();
+            group.stopAll();
+            group.seeds.set(0, TestGroup.newMember("m0"));
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
+            group.startAll().settledLines();
+            group.stop("m1");
+
+            assertThat(group.settledLines()).contains(Ledger.RECOVERED);
+        }
+    }
+
+    @Test
+    @KnownIssue("the write that only the dead member and the image's disk had")
+    void stopWaitingLosesNothingThoughADiskWasPutBack() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.settledLines();
+            group.stopAll();
+            Disks.copy(group.disk("m1"), group.disk("image"));
+            group.startAll().stop("m2");
+            group.write("acknowledged");
+            group.stopAll();
+            Disks.copy(group.disk("image"), group.disk("m1"));
+            group.start("m1");
+            group.start("m2");
+            TestGroup.await("both to answer", () -> group.status().size() == 2);
+
+            admin.stopWaiting();
+
+            assertThat(group.settledLines())
+                    .as("the write that only the dead member and the image's disk had")
+                    .contains("acknowledged");
         }
     }
 

@@ -22,6 +22,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixture was written by format 1. It must never be written again: a new format gets a new one beside it. */
 class StoredFormatTest {
@@ -119,6 +121,46 @@ class StoredFormatTest {
             assertThat(again.last()).as("seed %d", seed).isEqualTo(repaired.last());
             assertThat(again.findings()).as("seed %d", seed).isEmpty();
         }
+    }
+
+    @Test
+    void labelsADirectoryOfFormat1AnewSoThatAnOlderBuildRefusesIt() throws IOException {
+        repair();
+
+        assertThat(disk.resolve("format")).hasContent(Internals.label(2, TestMember.GROUP.name()));
+    }
+
+    @Test
+    void neverReplacesWhatItHasSetAside() throws IOException {
+        for (int round = 0; round < 2; round++) {
+            Disks.copy(FIXTURE.resolve("member/ratis"), disk.resolve("ratis"));
+            Disks.corrupt(Disks.files(disk.resolve("ratis"), "snapshot.1_36").getFirst(), 0.5);
+            repair();
+        }
+
+        assertThat(Disks.files(disk.resolve("set-aside"), "snapshot.*")).hasSize(2);
+    }
+
+    /** The last write covers many sectors, of which a power cut saves some. The same hole in an earlier one is damage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSectorThatWasNeverWrittenIsNoDamageUnlessItHadBeenSynced(boolean synced) throws IOException {
+        try (TestGroup group = new TestGroup(root.resolve("cut"), 1).startAll()) {
+            disk = group.disk("m0");
+            List.of("first", "torn " + "x".repeat(4000), "after", "last").forEach(group::write);
+        }
+        Path file = Disks.files(disk, "log_inprogress.*").getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 1024, 1536, (byte) 0);
+        Files.write(file, bytes);
+        if (!synced) {
+            Internals.noteSyncAfter(disk, TestMember.GROUP, 1);
+        }
+
+        Repair.Contents contents = repair();
+
+        assertThat(contents.last().getIndex()).isEqualTo(1);
+        assertThat(contents.findings()).hasSize(synced ? 1 : 0);
     }
 
     private void damageSomeFiles(Random random) throws IOException {

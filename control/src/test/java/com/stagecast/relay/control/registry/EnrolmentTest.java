@@ -88,6 +88,39 @@ class EnrolmentTest {
         assertThat(listed()).contains("core-3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"core-1", "core-7"})
+    void aRunningBrokerFindsARegistryThatWasRestoredOnAnotherHost(String name) {
+        List<Node> file = file(1);
+        start(file, file(1));
+        Mesh broker = startBroker(file);
+        world.runFor(5 * SECOND);
+        ((SimProcess) group.remove("core-1").env).kill();
+
+        leader = name;
+        file.set(1, node(name, 7, Role.REGISTRY));
+        start(file, file(1));
+        world.runFor(10 * SECOND);
+
+        assertThat(dialled(broker)).containsExactly(name);
+    }
+
+    @Test
+    void aRegistryThatHasLostEverythingBeginsNoSecondCatalogBesideARunningBroker() {
+        start(file(1), file(1));
+        startBroker(file(1));
+        world.runFor(5 * SECOND);
+        ((SimProcess) group.remove("core-1").env).kill();
+
+        leader = "";
+        start(file(1), List.of());
+        world.runFor(5 * SECOND);
+        leader = "core-1";
+        world.runFor(5 * SECOND);
+
+        assertThat(registries.get("core-1").catalog().version()).isZero();
+    }
+
     private void start(List<Node> file, List<Node> backup) {
         byte[] seed = Command.toLogEntry(List.of(new Command.Seed(FirstCatalog.of(backup))));
         for (Node node : file.stream().filter(each -> each.has(Role.REGISTRY)).toList()) {
@@ -95,7 +128,9 @@ class EnrolmentTest {
             Registry registry = new Registry(context, state -> {
                 Member member = new Member(node.name(), context.env(), state);
                 group.put(node.name(), member);
-                member.env.post(() -> state.apply(seed));
+                if (!backup.isEmpty()) {
+                    member.env.post(() -> state.apply(seed));
+                }
                 return member;
             });
             registries.put(node.name(), ((SimProcess) context.env()).run(registry));

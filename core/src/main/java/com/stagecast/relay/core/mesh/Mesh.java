@@ -62,6 +62,7 @@ public final class Mesh implements Machine {
     private final Writer out = new Writer();
     private @Nullable Guests guests;
     private Map<String, Node> peers = Map.of();
+    private List<Node> soughtMembers = List.of();
     private boolean nodesChanged = true;
     private boolean saidCaughtUp;
     private boolean saidBehind;
@@ -74,7 +75,7 @@ public final class Mesh implements Machine {
 
     private record Peer(String node, Role role, boolean dialed) {}
 
-    private record Call(Link link, Dialer dialer) {}
+    private record Call(Link link, Address address, Dialer dialer) {}
 
     public Mesh(NodeContext context, Role role) {
         this.env = context.env();
@@ -256,8 +257,10 @@ public final class Mesh implements Machine {
         saidCaughtUp = catalog().hasCaughtUp();
         saidBehind = catalog().isBehind();
         handshakes.expire();
-        if (nodesChanged) {
+        List<Node> sought = membersToSeek();
+        if (nodesChanged || !sought.equals(soughtMembers)) {
             nodesChanged = false;
+            soughtMembers = sought;
             peers = knownNodes();
             for (Node node : peers.values()) {
                 dialedRoles.stream()
@@ -282,6 +285,10 @@ public final class Mesh implements Machine {
             // The old session stays meanwhile, since a node that was only paused answers on it at once.
             if (node != null && link.isDialed() && !link.isUp()) {
                 dial(link, node);
+                sought.stream()
+                        .filter(member ->
+                                link.role() == Role.REGISTRY && member.name().equals(link.node()))
+                        .forEach(member -> dial(link, member));
             }
         }
         env.counters()
@@ -290,20 +297,31 @@ public final class Mesh implements Machine {
     }
 
     /**
-     * A catalog from before a cell was added, or from a backup of a registry with wholly other members, names nobody who
-     * could bring a newer one. Then the seeds still count.
+     * The registry's members as the cluster file has them now, while none that the catalog names is at work. It may have been
+     * restored on other hosts, and only it could say so.
      */
+    private List<Node> membersToSeek() {
+        boolean lost = Topology.mayDial(role, "", Role.REGISTRY, "")
+                && links(Role.REGISTRY).stream()
+                        .noneMatch(link -> link.isDialed()
+                                && link.isUp()
+                                && link.hasCaughtUp()
+                                && catalog().node(link.node()) != null);
+        return lost
+                ? context.seeds().stream()
+                        .filter(seed -> seed.has(Role.REGISTRY))
+                        .toList()
+                : List.of();
+    }
+
+    /** A catalog from before a cell was added names nobody who could bring a newer one. Then the seeds still count. */
     private Map<String, Node> knownNodes() {
         Map<String, Node> known = new LinkedHashMap<>();
         catalog().nodes().forEach(node -> known.put(node.name(), node));
         if (role != Role.REGISTRY && known.values().stream().noneMatch(this::isCatalogSource)) {
             context.seeds().forEach(seed -> known.putIfAbsent(seed.name(), seed));
         }
-        List<Node> members =
-                context.seeds().stream().filter(seed -> seed.has(Role.REGISTRY)).toList();
-        if (members.stream().noneMatch(member -> known.containsKey(member.name()))) {
-            members.forEach(member -> known.put(member.name(), member));
-        }
+        soughtMembers.forEach(member -> known.putIfAbsent(member.name(), member));
         return known;
     }
 
@@ -320,14 +338,16 @@ public final class Mesh implements Machine {
     }
 
     private void dial(Link link, Node node) {
-        if (calls.values().stream().noneMatch(call -> call.link() == link)) {
+        Address address = node.addressOf(link.role());
+        if (calls.values().stream()
+                .noneMatch(call -> call.link() == link && call.address().equals(address))) {
             Dialer dialer = new Dialer(
                     env,
                     context.identity().trust(),
-                    node.addressOf(link.role()),
+                    address,
                     peer -> peer.node().equals(node.name()) && peer.roles().contains(link.role()),
                     handshakes.greeting());
-            calls.put(dialer.id(), new Call(link, dialer));
+            calls.put(dialer.id(), new Call(link, address, dialer));
         }
     }
 

@@ -54,6 +54,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(120)
 class ReleasedRecordsTest {
     private static final Path FIXTURE = Path.of("src/test/resources/records-1");
+
+    /** The same of the second release, with both groups recovered once. That is their snapshot, so there is no log alone. */
+    private static final Path SECOND = Path.of("src/test/resources/records-2");
+
+    private static final long SECOND_LATE = 1799342591409009L;
     private static final long FINAL = 2;
     private static final long FINALE = 3;
     private static final long WARM_UP = 4;
@@ -72,7 +77,12 @@ class ReleasedRecordsTest {
     @EnumSource
     void aRegistryOpensWhole(Source source) throws Exception {
         RegistryState state = open(
-                source, Role.REGISTRY, "core-1", "", (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
+                FIXTURE,
+                source,
+                Role.REGISTRY,
+                "core-1",
+                "",
+                (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
         Catalog catalog = state.catalog();
 
         assertThat(catalog.version()).isEqualTo(17);
@@ -115,7 +125,8 @@ class ReleasedRecordsTest {
     @ParameterizedTest
     @EnumSource
     void aDirectoryOpensWhole(Source source) throws Exception {
-        Directory directory = open(source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory(new Deaf()));
+        Directory directory =
+                open(FIXTURE, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory(new Deaf()));
 
         assertThat(List.of(
                         directory.assignment(FINAL, "fan-1"),
@@ -134,9 +145,49 @@ class ReleasedRecordsTest {
                 .containsExactly(tuple("cell-1-1", 1), tuple("cell-1-2", 2));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT_AND_LOG", "BACKUP"})
+    void aRegistryOfTheSecondReleaseOpensWhole(Source source) throws Exception {
+        RegistryState state = open(
+                SECOND,
+                source,
+                Role.REGISTRY,
+                "registry-1",
+                "",
+                (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
+        Catalog catalog = state.catalog();
+
+        assertThat(catalog.version()).isEqualTo(1799342591409012L);
+        assertThat(catalog.rooms().values())
+                .extracting(room -> tuple(room.id(), room.name(), room.floor()))
+                .containsExactly(
+                        tuple(FINAL, "final", new Floor(1799342591409003L, "", false)),
+                        tuple(SECOND_LATE, "late", new Floor(1799342591409011L, "cy", false)));
+        assertThat(catalog.removedParticipant(FINAL, "troll")).isNotNull();
+        assertThat(state.events().after("", 0, 100).missed()).isTrue();
+        assertThat(state.events().after("", 0, 100).events())
+                .extracting(Event::id)
+                .containsExactly(1799342591409003L, SECOND_LATE, 1799342591409010L, 1799342591409011L);
+        assertThat(state.webhooks().all())
+                .extracting("name", "url", "delivered")
+                .containsExactly(tuple("audit", "http://127.0.0.1:16048/audit", 1799342591409012L));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT_AND_LOG", "BACKUP"})
+    void aDirectoryOfTheSecondReleaseOpensWhole(Source source) throws Exception {
+        Directory directory = open(
+                SECOND, source, Role.DIRECTORY, "cell-1-directory-1", "cell-1", (_, _) -> new Directory(new Deaf()));
+
+        assertThat(directory.assignment(SECOND_LATE, "fan"))
+                .extracting("generation", "server")
+                .containsExactly(1799342600468718L, "cell-1-voice-2");
+        assertThat(directory.listedCount()).isEqualTo(1);
+    }
+
     /** The state alone, with no role around it that would go on to change it. */
     private <S extends ReplicatedState> S open(
-            Source source, Role role, String name, String cell, BiFunction<NodeContext, Mesh, S> empty)
+            Path fixture, Source source, Role role, String name, String cell, BiFunction<NodeContext, Mesh, S> empty)
             throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
         List<Node> nodes = new Layout(FreePorts.forNodes(1), 0)
@@ -150,12 +201,12 @@ class ReleasedRecordsTest {
             Mesh mesh = new Mesh(context, role);
             S state = empty.apply(context, mesh);
             if (source == Source.BACKUP) {
-                Archive backup = Archive.read(Files.readAllBytes(FIXTURE.resolve(group + ".backup")));
+                Archive backup = Archive.read(Files.readAllBytes(fixture.resolve(group + ".backup")));
                 state.restore(new ByteArrayInputStream(backup.state()));
                 return state;
             }
             loop.start(_ -> mesh);
-            try (RaftMember member = new RaftMember(context, role, host, copy(FIXTURE.resolve(group), source))) {
+            try (RaftMember member = new RaftMember(context, role, host, copy(fixture.resolve(group), source))) {
                 ReplicatedLog log = member.open(state);
                 while (!log.isLeader()) {
                     assertThat(member.failure()).isNotDone();

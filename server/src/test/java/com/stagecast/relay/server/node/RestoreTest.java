@@ -29,6 +29,7 @@ import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +38,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry is put back to a backup from before a hand-off and a removal, while other nodes keep running. */
 @Timeout(120)
@@ -60,10 +63,13 @@ class RestoreTest {
         running.values().forEach(RunningNode::close);
     }
 
-    /** The witness is the only node that outlives the restore. It is restarted too, once the registry has heard it. */
+    /**
+     * The witness is all that knows of the removal: the registry's disk, or else the only node that outlives the restore. That is
+     * restarted too, once the registry has heard it.
+     */
     @ParameterizedTest
-    @CsvSource({"cell, broker", "broker, cell"})
-    void opensNoMicrophoneAndLetsNobodyBackIn(String witness, String forgetful) throws Exception {
+    @ValueSource(strings = {"cell", "broker", "core"})
+    void opensNoMicrophoneAndLetsNobodyBackIn(String witness) throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(FreePorts.forNodes(3), 10)
                 .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
@@ -79,9 +85,15 @@ class RestoreTest {
         admin(new Write.RemoveParticipant(ROOM, "troll"));
         awaitEveryCopy();
 
-        stop("core", forgetful);
+        String[] stopped = Stream.of("core", "broker", "cell")
+                .filter(name -> name.equals("core") || !name.equals(witness))
+                .toArray(String[]::new);
+        stop(stopped);
+        if (!witness.equals("core")) {
+            Files.move(dir.data("core"), folder.resolve("lost"));
+        }
         Reseed.restore(dir.records("core", Role.REGISTRY), REGISTRY, backup);
-        start("core", forgetful);
+        start(stopped);
 
         assertThat(admin(new Read.GetRoom(ROOM)).toString()).doesNotContain("ann");
         await(() -> admin(new Read.Diagnose(ROOM, "troll")).toString().contains("Removed at"));
@@ -92,6 +104,25 @@ class RestoreTest {
         assertThat(firstAnswerTo(troll)).isEqualTo(Cause.REMOVED);
         admin(new Write.GrantFloor(ROOM, "bob"));
         assertThat(heardOf("ann", "bob")).containsExactly("bob");
+    }
+
+    @Test
+    void marksAsNewcomersOnlyThoseAddedToAGroupThatExisted() throws Exception {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(FreePorts.forNodes(6), 10)
+                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
+                .add("broker", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
+                .add("cell", host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
+        ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+        layout.add("next", host, "west", Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY));
+        layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
+        layout.add("east", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+
+        assertThat(dir.keys("next").newcomerIn()).containsExactlyInAnyOrder(Role.REGISTRY, Role.DIRECTORY);
+        for (String founder : List.of("core", "cell", "east")) {
+            assertThat(dir.keys(founder).newcomerIn()).isEmpty();
+        }
     }
 
     private Archive backUp(Node member) throws IOException {

@@ -1,0 +1,13 @@
+# A restore that was run as root left a member that could not start
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** The member logged `AccessDeniedException` every 2 s, and the others waited for it.
+
+**Cause.** The command wrote as whoever ran it.
+
+**Fix.** What root has written under the member's folder is given to the owner of the node's keys.
+
+**Cost.** None.
+
+**Test.** Shown and checked on real processes under two users. The project's own tests do not run as two users, so none shows it.
