@@ -28,6 +28,7 @@ final class Fallback {
     private static final long TRY_UDP_EVERY_NS = Timing.SECOND;
     private static final long REOPEN_AFTER_NS = 500 * Timing.MS;
     private static final long UNANSWERED_NS = 5 * Timing.SECOND;
+    private static final long SPREAD_EVERY_NS = Timing.SECOND;
     private static final int MAX_TUNNELS = 12;
     private static final int QUEUED_DATAGRAMS = 256;
 
@@ -40,6 +41,8 @@ final class Fallback {
     private byte @Nullable [] question;
     private long unansweredSinceNs = Long.MAX_VALUE;
     private long tryUdpAtNs;
+    private @Nullable Route move;
+    private long spreadAtNs = Long.MIN_VALUE;
     private int trialTurn;
     private int tunnelTurn;
     private boolean distrustReported;
@@ -48,11 +51,15 @@ final class Fallback {
     record Arrival(Address peer, byte[] datagram) {}
 
     private static final class Route {
+        final Address to;
+        final Address gateway;
         final Tunnel tunnel;
         final long openedNs;
         long heardNs;
 
-        Route(Tunnel tunnel, long nowNs) {
+        Route(Address to, Address gateway, Tunnel tunnel, long nowNs) {
+            this.to = to;
+            this.gateway = gateway;
             this.tunnel = tunnel;
             openedNs = nowNs;
             heardNs = nowNs;
@@ -106,7 +113,9 @@ final class Fallback {
         return arrival;
     }
 
+    /** Also parts tunnels that share a gateway. */
     void closeSilent(long nowNs) {
+        spread(nowNs);
         for (Iterator<Route> each = routes.values().iterator(); each.hasNext(); ) {
             Route route = each.next();
             if (routes.size() > MAX_TUNNELS || nowNs - route.heardNs > UNANSWERED_NS) {
@@ -118,7 +127,45 @@ final class Fallback {
         counters.dropped("tunnel_overflow").set(overflowed.get());
     }
 
+    /**
+     * Parts two servers' tunnels that share a gateway, as they do once the other has been away, so that a speaker's lanes
+     * do not stop with one node. The old tunnel carries on until the new one is open.
+     */
+    private void spread(long nowNs) {
+        if (move != null && move.tunnel.isOpenAtItsGateway()) {
+            Route old = routes.put(move.to, move);
+            if (old != null) {
+                old.tunnel.closeWhenSent();
+            }
+            move.heardNs = nowNs;
+            move = null;
+        } else if (move != null && (move.tunnel.isClosed() || nowNs - move.openedNs > UNANSWERED_NS)) {
+            move.tunnel.close();
+            move = null;
+        } else if (move == null && nowNs >= spreadAtNs && isInUse(nowNs)) {
+            spreadAtNs = nowNs + SPREAD_EVERY_NS;
+            startMove(nowNs);
+        }
+    }
+
+    private void startMove(long nowNs) {
+        Map<Address, String> unused = new LinkedHashMap<>(relay.gateways());
+        Route crowded = null;
+        for (Route route : routes.values()) {
+            boolean counts = route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway);
+            if (counts && unused.remove(route.gateway) == null) {
+                crowded = route;
+            }
+        }
+        if (crowded != null && !unused.isEmpty()) {
+            move = open(crowded.to, inTurn(unused, tunnelTurn++), unused, nowNs);
+        }
+    }
+
     void close() {
+        if (move != null) {
+            move.tunnel.close();
+        }
         routes.values().forEach(route -> route.tunnel.closeWhenSent());
     }
 
@@ -132,23 +179,23 @@ final class Fallback {
             if (route != null) {
                 reportDistrust(route.tunnel);
             }
-            route = new Route(open(to), nowNs);
+            Map<Address, String> urls = relay.gateways();
+            // Doors take turns, so that a dead one is passed over.
+            route = open(to, urls.containsKey(to) ? to : inTurn(urls, tunnelTurn++), urls, nowNs);
             routes.put(to, route);
         }
         return route.tunnel;
     }
 
-    private Tunnel open(Address to) {
-        Map<Address, String> urls = relay.gateways();
-        boolean isDoor = urls.containsKey(to);
-        // Doors take turns, so that a speaker's two lanes do not die with one node, and a dead door is passed over.
-        Address gateway = isDoor ? to : inTurn(urls, tunnelTurn++);
-        String target = isDoor ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
-        return new Tunnel(
+    private Route open(Address to, Address gateway, Map<Address, String> urls, long nowNs) {
+        String target =
+                to.equals(gateway) ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
+        Tunnel tunnel = new Tunnel(
                 Relay.isStandIn(gateway) ? null : gateway.toSocketAddress(),
                 Objects.requireNonNull(urls.get(gateway)),
                 "/v1/tunnel/" + target,
                 bytes -> onArrival(to, bytes));
+        return new Route(to, gateway, tunnel, nowNs);
     }
 
     private static Address inTurn(Map<Address, String> gateways, int turn) {

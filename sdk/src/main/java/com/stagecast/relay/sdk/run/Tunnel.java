@@ -25,6 +25,7 @@ final class Tunnel {
     private final Dialler dialler = new Dialler();
     private volatile @Nullable IOException distrust;
     private volatile boolean open;
+    private volatile boolean moved;
     private volatile boolean closed;
 
     /** A gateway's URL gives the name that its certificate must have, which other gateways may share. Without an address, that name is looked up. */
@@ -38,6 +39,11 @@ final class Tunnel {
     /** Returns false if the datagram was dropped. */
     boolean send(byte[] datagram) {
         return !closed && outgoing.offer(datagram);
+    }
+
+    /** Whether the gateway that it was given has agreed to carry it, and has not passed it on to another. */
+    boolean isOpenAtItsGateway() {
+        return open && !moved && !closed;
     }
 
     boolean isClosed() {
@@ -95,6 +101,7 @@ final class Tunnel {
         if (!mayMove) {
             throw new IOException("the tunnel has no gateway");
         }
+        moved = true;
         return open(null, elsewhere, false);
     }
 
