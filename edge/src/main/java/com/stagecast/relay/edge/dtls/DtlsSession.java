@@ -2,9 +2,9 @@ package com.stagecast.relay.edge.dtls;
 
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -29,6 +29,7 @@ public final class DtlsSession {
     private final Executor machine;
     private final Events events;
     private final BlockingQueue<byte[]> inbox = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
+    private final Pipe pipe = new Pipe();
     private @Nullable Thread handshake;
     private volatile @Nullable DTLSTransport established;
     private volatile boolean closed;
@@ -49,9 +50,14 @@ public final class DtlsSession {
 
     /** Does nothing if it was called before. */
     public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
+        start(identity, peerFingerprint, asClient, false);
+    }
+
+    /** @param patient whether to wait as long as RFC 6347 advises before a flight is repeated, and not a quarter of it */
+    public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient, boolean patient) {
         if (handshake == null) {
-            handshake =
-                    Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
+            handshake = Thread.startVirtualThread(
+                    () -> negotiate(new Negotiation(identity, peerFingerprint, patient), asClient));
         }
     }
 
@@ -101,7 +107,8 @@ public final class DtlsSession {
 
     private void negotiate(Negotiation negotiation, boolean asClient) {
         try {
-            DTLSTransport transport = negotiation.run(asClient, new Pipe());
+            DTLSTransport transport = negotiation.run(asClient, pipe);
+            pipe.flush();
             machine.execute(() -> {
                 if (!closed) {
                     established = transport;
@@ -109,6 +116,7 @@ public final class DtlsSession {
                 }
             });
         } catch (IOException e) {
+            pipe.flush();
             machine.execute(this::onPeerGone);
         }
     }
@@ -133,9 +141,16 @@ public final class DtlsSession {
         }
     }
 
+    /**
+     * Sends the records of a flight in one datagram. With several, a peer may finish in the middle of a repeat, and ffmpeg
+     * stops sending when the rest arrives. One thread uses it at a time: the handshake's, and then the machine's.
+     */
     private final class Pipe implements DatagramTransport {
+        private final ByteArrayOutputStream flight = new ByteArrayOutputStream();
+
         @Override
         public int receive(byte[] buffer, int offset, int length, int waitMs) throws IOException {
+            flush();
             byte[] datagram = established == null ? await(waitMs) : inbox.poll();
             if (datagram == null && established != null) {
                 // The one way to leave the library's loop at once that it does not take for a failure.
@@ -158,8 +173,16 @@ public final class DtlsSession {
 
         @Override
         public void send(byte[] buffer, int offset, int length) {
-            byte[] datagram = Arrays.copyOfRange(buffer, offset, offset + length);
-            if (!closed) {
+            if (flight.size() + length > SEND_BYTES) {
+                flush();
+            }
+            flight.write(buffer, offset, length);
+        }
+
+        void flush() {
+            byte[] datagram = flight.toByteArray();
+            flight.reset();
+            if (datagram.length > 0 && !closed) {
                 machine.execute(() -> events.send(datagram));
             }
         }
@@ -176,6 +199,7 @@ public final class DtlsSession {
 
         @Override
         public void close() {
+            flush();
             machine.execute(DtlsSession.this::onPeerGone);
         }
     }

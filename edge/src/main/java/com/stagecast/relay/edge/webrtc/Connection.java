@@ -163,7 +163,8 @@ public final class Connection {
 
         void startWith(Address from) {
             peer = from;
-            session.start(identity, peerFingerprint, asClient);
+            boolean patient = asClient; // an offer that is passive is an encoder's, such as ffmpeg's
+            session.start(identity, peerFingerprint, asClient, patient);
         }
 
         @Override
