@@ -4,7 +4,6 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -60,7 +59,7 @@ final class CensusTaker {
             microphone.highestAtRoll = microphone.highest();
             int kbitPerS = microphone.weigh();
             boolean attended = microphone.isAttended(nowNs);
-            microphone.silentRolls = spoke || !holds ? 0 : microphone.silentRolls + 1;
+            microphone.spokeNs = spoke ? nowNs : microphone.spokeNs;
             microphone.rollsToWait--;
             if (!spoke && !attended) {
                 microphone.rollsToWait = 0;
@@ -71,7 +70,7 @@ final class CensusTaker {
             }
             if (holds || microphone.rollsToWait <= 0) {
                 microphone.rollsToWait = holds ? 1 : longestWait;
-                boolean silent = microphone.silentRolls * SpeakerState.ROLL_CALL_NS >= Census.SILENT_AFTER_NS;
+                boolean silent = holds && microphone.spokeNs <= nowNs - Census.SILENT_AFTER_NS;
                 roll.speaker(microphone.room, microphone.speaker, silent, kbitPerS, microphone.rollsToWait);
             }
         });

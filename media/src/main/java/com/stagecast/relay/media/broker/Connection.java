@@ -3,6 +3,7 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
@@ -17,6 +18,9 @@ final class Connection {
 
     /** How long an address has to echo the status that it was sent. */
     private static final long TRIAL_NS = Timing.SECOND;
+
+    /** An edge hands its pass on to a browser only now and then, so it must be new whenever that is. */
+    private static final long HANDED_ON_PASS_MS = 1000;
 
     final Session session;
     final Claims claims;
@@ -68,7 +72,7 @@ final class Connection {
     /** For each status, so that the pass is renewed for as long as the speaker is here. */
     byte[] pass(NodeContext context) {
         long wallMs = context.env().wallMs();
-        if (pass == null || pass.isDue(wallMs)) {
+        if (pass == null || pass.isOlderThan(hello.yields() ? HANDED_ON_PASS_MS : Renewal.SOONEST_MS, wallMs)) {
             pass = SpeakerPass.issue(context.coreKey(), hello.token(), microphone.room, sureOfRoom, wallMs);
         }
         return pass.toBytes();

@@ -24,7 +24,7 @@ final class Microphone {
 
     // The CensusTaker's notes.
     long highestAtRoll;
-    int silentRolls;
+    long spokeNs = Long.MIN_VALUE;
     int rollsToWait;
 
     private final Numbering numbering;

@@ -43,8 +43,8 @@ record SpeakerPass(long room, long renewedS, byte[] tag) {
         return Renewal.hasLapsed(renewedS * 1000, wallMs);
     }
 
-    boolean isDue(long wallMs) {
-        return Math.abs(wallMs - renewedS * 1000) >= Renewal.SOONEST_MS;
+    boolean isOlderThan(long ageMs, long wallMs) {
+        return Math.abs(wallMs - renewedS * 1000) >= ageMs;
     }
 
     byte[] toBytes() {

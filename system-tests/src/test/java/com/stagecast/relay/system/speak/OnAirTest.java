@@ -115,6 +115,22 @@ class OnAirTest {
     }
 
     @Test
+    void takesNoSilentHolderToBeOnAirForANewBrokerOrANewGrant() {
+        stage.ann(SpeakerOptions.DEFAULT).talking = false;
+        stage.new Caster(stage.cluster.token("ben", ROOM, Claims.Access.SPEAKER), SpeakerOptions.DEFAULT).talking =
+                false;
+        stage.run(14 * SECOND);
+
+        stage.cluster.fleet().kill(stage.broker(Lane.A));
+        stage.run(5 * SECOND);
+        assertThat(speakers().air()).isEqualTo(Read.Air.SILENT);
+
+        stage.cluster.ok(new Write.GrantFloor(ROOM, "ben"));
+        stage.run(3 * SECOND);
+        assertThat(speakers().air()).isEqualTo(Read.Air.SILENT);
+    }
+
+    @Test
     void losesNoSpeakerWithABrokerOrTheLeaderAndStillNoticesTheirDeath() {
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         stage.run(2 * SECOND);

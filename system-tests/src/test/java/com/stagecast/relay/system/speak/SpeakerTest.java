@@ -133,6 +133,25 @@ class SpeakerTest {
         assertThat(stage.finish(ann)).isEqualTo(ann.sent);
     }
 
+    /** An edge gives the browser its pass every two minutes at least, and an interruption may then last three. */
+    @Test
+    void anEdgesPassHasItsWholeLifeLeftWheneverItIsHandedOn() {
+        long nowMs = stage.cluster.wallMs();
+        String token = stage.cluster.token(new Claims("ann", Stage.ROOM, Claims.Access.SPEAKER, nowMs, nowMs + 1000));
+        Stage.Caster edge = stage.new Caster(token, new SpeakerOptions(0, true));
+        edge.talking = false;
+        stage.run(50 * SECOND);
+        byte[] pass = edge.machine.pass();
+        edge.device.kill();
+        stage.cluster.nodes(Role.BROKER).forEach(broker -> broker.process().stepWallClock(297_000));
+
+        Stage.Caster next = stage.new Caster(token, new SpeakerOptions(0, true));
+        next.machine.resume(pass);
+        stage.run(2 * SECOND);
+
+        assertThat(next.lanes).isEqualTo(2);
+    }
+
     @Test
     void losesNoFrameWhenHerAddressChangesOrHerWallClockSteps() {
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
