@@ -8,8 +8,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -23,6 +25,8 @@ import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +41,10 @@ public final class HttpServer implements AutoCloseable {
     public static final int MAX_CONNECTIONS = 10_000;
 
     /** The most that is read from one connection before the others, and their audio, have a turn. */
-    private static final int READ_BYTES = 16 * 1024;
+    private static final int READ_BYTES = 4 * 1024;
+
+    /** Taking a connection is cheap, and until then the kernel's queue is first come, first served. */
+    private static final int ACCEPTS_PER_PASS = 256;
 
     private final EventLoopGroup threads;
     private final Channel listener;
@@ -91,6 +98,9 @@ public final class HttpServer implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(stack.listener())
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 1024, READ_BYTES))
                 .childHandler(new Connections(
                         stack,
@@ -141,6 +151,7 @@ public final class HttpServer implements AutoCloseable {
         private final Places places;
         private final Budget budget;
         private final Handshakes handshakes;
+        private final Map<EventLoop, Slices> slices = new ConcurrentHashMap<>();
 
         Connections(
                 Stack stack,
@@ -171,7 +182,8 @@ public final class HttpServer implements AutoCloseable {
                 return;
             }
             Tab tab = new Tab(channel, budget, tls != null);
-            channel.pipeline().addLast(tab);
+            channel.pipeline()
+                    .addLast(tab, new Turnstile(slices.computeIfAbsent(channel.eventLoop(), Slices::new), host, tab));
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(stack, channel.alloc(), handshakes.of(host)));
             }

@@ -33,6 +33,7 @@ final class Tab extends ChannelInboundHandlerAdapter {
     private final Budget budget;
     private final int ownBytes;
     private boolean carriesSession;
+    private long unparsedBytes;
     private long unfinishedBytes;
     private int finishedBytes;
     private long grownBytes;
@@ -66,6 +67,16 @@ final class Tab extends ChannelInboundHandlerAdapter {
         };
     }
 
+    /** A read has had its turn. */
+    void onParsing(ByteBuf read) {
+        unparsedBytes -= read.capacity();
+        unfinishedBytes += read.capacity();
+    }
+
+    synchronized boolean carriesSession() {
+        return carriesSession;
+    }
+
     /** What the request that has just been finished holds. */
     int finishedBytes() {
         return finishedBytes;
@@ -87,7 +98,7 @@ final class Tab extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         ByteBuf read = (ByteBuf) bytes;
         // A few bytes keep their whole buffer, which Netty sizes by the reads before.
-        unfinishedBytes += read.capacity();
+        unparsedBytes += read.capacity();
         context.fireChannelRead(read);
         update();
     }
@@ -114,9 +125,9 @@ final class Tab extends ChannelInboundHandlerAdapter {
         if (unsent == null || !channel.isOpen()) {
             return 0;
         } else if (carriesSession) {
-            return Math.max(0, unfinishedBytes - 2 * MOST_GROWN_BYTES);
+            return Math.max(0, unparsedBytes + unfinishedBytes - 2 * MOST_GROWN_BYTES);
         }
-        return ownBytes + grownBytes + unfinishedBytes + unsent.totalPendingWriteBytes();
+        return ownBytes + grownBytes + unparsedBytes + unfinishedBytes + unsent.totalPendingWriteBytes();
     }
 
     private void onPiece(Object piece) {

@@ -118,6 +118,22 @@ class BudgetTest {
     }
 
     @Test
+    void aRequestThatTakesSeveralSlicesArrivesWholeAndInOrder() throws Exception {
+        String digits = "0123456789".repeat(200);
+        String request =
+                POST + "Transfer-Encoding: chunked\r\n\r\n" + digits.replaceAll(".", "1\r\n$0\r\n") + "0\r\n\r\n";
+        Socket socket = open("127.0.0.1", "");
+
+        for (int i = 0; i < 10; i++) {
+            send(socket, request);
+            readUpTo(socket, "\r\n\r\n");
+            assertThat(socket.getInputStream().readNBytes(digits.length()))
+                    .asString(ISO_8859_1)
+                    .isEqualTo(digits);
+        }
+    }
+
+    @Test
     void whatIsFinishedOrClosedIsGivenBack() throws Exception {
         Socket socket = open("127.0.0.1", "");
         for (int i = 0; i < 40; i++) {
