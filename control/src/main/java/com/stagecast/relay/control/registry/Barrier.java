@@ -5,6 +5,7 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -41,9 +42,12 @@ final class Barrier {
     private final Catalog catalog;
     private final Voters voters;
     private final BrokerWatch brokers;
+    private final Warden warden;
     private final Proposer proposer;
     private final Map<Long, Run> runs = new HashMap<>();
     private final Map<Long, List<Errand>> errands = new HashMap<>();
+    private long inheritedUpTo;
+    private long firstMark;
     private long checkAtNs;
     private long restUntilNs;
 
@@ -62,13 +66,21 @@ final class Barrier {
     /** A barrier that only a caller waits for, and that any member runs. */
     private record Errand(Confirmation confirmation, long giveUpAtNs, Runnable passed) {}
 
-    Barrier(Env env, Mesh mesh, RegistryState state, Voters voters, BrokerWatch brokers, Proposer proposer) {
+    Barrier(
+            Env env,
+            Mesh mesh,
+            RegistryState state,
+            Voters voters,
+            BrokerWatch brokers,
+            Warden warden,
+            Proposer proposer) {
         this.env = env;
         this.mesh = mesh;
         this.state = state;
         this.catalog = state.catalog();
         this.voters = voters;
         this.brokers = brokers;
+        this.warden = warden;
         this.proposer = proposer;
     }
 
@@ -77,10 +89,21 @@ final class Barrier {
         checkAtNs = Math.min(checkAtNs, restUntilNs);
     }
 
-    /** Forgets everything, as a member does that no longer leads. */
-    void reset() {
+    /** Starts over, as each member does when the leader changes. */
+    void reset(boolean leading) {
         runs.clear();
         wake();
+        if (leading) {
+            inheritedUpTo = NEVER;
+            firstMark = env.random().nextLong();
+            proposer.propose(new Command.Mark(firstMark));
+        }
+    }
+
+    void onMark(long mark) {
+        if (mark == firstMark) {
+            inheritedUpTo = catalog.version();
+        }
     }
 
     /** Calls back once the room's brokers carry nothing without having this member's present catalog. */
@@ -168,13 +191,23 @@ final class Barrier {
             return run.confirmation.silentAtNs();
         }
         if (run.changeover == null) {
-            run.changeover = new Changeover(env, mesh, brokers, proposer, fence);
+            run.changeover = new Changeover(env, mesh, brokers, warden, proposer, fence);
+        }
+        Floor leaver = state.fences().leaverOf(fence);
+        if (leaver != null
+                && !room.notice().isScheduled()
+                && (fence.version() <= inheritedUpTo || run.changeover.lacksALane())
+                && catalog.removedParticipant(room.id(), leaver.speaker()) == null) {
+            // An earlier leader may have left deadlines that this one cannot move.
+            proposer.propose(new Command.Renew(fence.version(), leaver));
+            checkAtNs = Math.min(checkAtNs, now + PROPOSE_AGAIN_NS);
+            return NEVER;
         }
         Function<Slot, Blocked> blocked = slot -> Objects.requireNonNull(byLane.get(slot.lane()));
         long againNs = run.changeover.advance(
                 room.notice(),
                 slot -> blocked.apply(slot).bindsWordOn(fence),
-                slot -> blocked.apply(slot).below() >= fence.version() && voters.areInTouch(slot.lane()),
+                slot -> blocked.apply(slot).below() >= fence.version(),
                 now);
         checkAtNs = Math.min(checkAtNs, againNs);
         return run.changeover.silentAtNs();

@@ -33,7 +33,7 @@ final class BrokerWatch {
     private long probedNs;
 
     /** An unbroken run of answers. */
-    private record Answers(long sinceNs, long lastNs) {}
+    private record Answers(long sinceNs, long lastNs, long missedUpTo) {}
 
     BrokerWatch(Env env, Mesh mesh) {
         this.env = env;
@@ -41,11 +41,21 @@ final class BrokerWatch {
         this.awakeSinceNs = env.nowNs();
     }
 
-    void onAnswer(Link broker) {
+    void onAnswer(Link broker, FenceMessage.Ack ack) {
         long now = env.nowNs();
         Answers old = answers.get(broker.node());
         long sinceNs = old != null && now - old.lastNs() < SILENT_AFTER_NS ? old.sinceNs() : now;
-        answers.put(broker.node(), new Answers(sinceNs, now));
+        answers.put(broker.node(), new Answers(sinceNs, now, ack.missedUpTo()));
+    }
+
+    /** See {@link FenceMessage.Ack}. */
+    boolean hasMissed(String broker, long notice) {
+        return answers.get(broker) instanceof Answers run && run.missedUpTo() >= notice;
+    }
+
+    boolean hasReached(String broker, long version) {
+        Link link = mesh.link(broker, Role.BROKER);
+        return link != null && link.catalogVersion() >= version;
     }
 
     void probe(String broker) {

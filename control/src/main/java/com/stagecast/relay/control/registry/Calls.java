@@ -39,6 +39,7 @@ final class Calls {
     private final Env env;
     private final RegistryState state;
     private final Voters voters;
+    private final Franchise franchise;
     private final Barrier barrier;
     private final CellSurvey survey;
     private final Leader leader;
@@ -89,11 +90,19 @@ final class Calls {
         }
     }
 
-    Calls(Env env, RegistryState state, Voters voters, Barrier barrier, CellSurvey survey, Leader leader) {
+    Calls(
+            Env env,
+            RegistryState state,
+            Voters voters,
+            Franchise franchise,
+            Barrier barrier,
+            CellSurvey survey,
+            Leader leader) {
         this.survey = survey;
         this.env = env;
         this.state = state;
         this.voters = voters;
+        this.franchise = franchise;
         this.barrier = barrier;
         this.leader = leader;
     }
@@ -163,6 +172,7 @@ final class Calls {
             Predicate<Room> isLive = room -> live.contains(room.id()) || state.isAssignedSince(room, askedAt);
             survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
                 open.judgement = () -> {
+                    franchise.check(write);
                     new DrainRules(state.catalog(), voters, replies.byCell(), isLive).check(write);
                     open.judgedAtVersion = state.catalog().version();
                     open(open);

@@ -38,6 +38,7 @@ final class Changeover {
     private final Env env;
     private final Mesh mesh;
     private final BrokerWatch brokers;
+    private final Warden warden;
     private final Proposer proposer;
     private final Fence fence;
     private final List<Side> sides;
@@ -46,6 +47,7 @@ final class Changeover {
     private long askedNs = NEVER;
     private long roundAtNs;
     private long silentAtNs = NEVER;
+    private boolean scheduled;
 
     /** What is known of one slot. */
     private final class Side {
@@ -70,10 +72,11 @@ final class Changeover {
         }
     }
 
-    Changeover(Env env, Mesh mesh, BrokerWatch brokers, Proposer proposer, Fence fence) {
+    Changeover(Env env, Mesh mesh, BrokerWatch brokers, Warden warden, Proposer proposer, Fence fence) {
         this.env = env;
         this.mesh = mesh;
         this.brokers = brokers;
+        this.warden = warden;
         this.proposer = proposer;
         this.fence = fence;
         sides = fence.slots().stream().map(Side::new).toList();
@@ -84,7 +87,17 @@ final class Changeover {
 
     /** From when nothing of the holder's can be played, or {@code Long.MAX_VALUE} while that is unknown. */
     long silentAtNs() {
-        return silentAtNs;
+        return scheduled ? silentAtNs : NEVER; // until then the notice may be given again
+    }
+
+    /** Whether it is still open, and one of the room's brokers is not carrying the holder for having come too late. */
+    boolean lacksALane() {
+        return silentAtNs == NEVER
+                && sides.stream()
+                        .map(Side::slot)
+                        .anyMatch(slot -> brokers.isAnswering(slot.broker())
+                                && (slot.epoch() > fence.version()
+                                        || brokers.hasMissed(slot.broker(), fence.version())));
     }
 
     void onPromise(Link broker, FenceMessage.Promise promise) {
@@ -105,10 +118,11 @@ final class Changeover {
      * Returns when to call again.
      *
      * @param bound whether a slot's broker would keep a promise across a restart
-     * @param deposable whether a slot's own barrier could pass
+     * @param deposable whether a slot's cells have the notice
      */
     long advance(Notice notice, Predicate<Slot> bound, Predicate<Slot> deposable, long now) {
         if (notice.isScheduled()) {
+            scheduled = true;
             silentAtNs = Math.min(silentAtNs, now + notice.opensAfterNs());
             return NEVER;
         }
@@ -138,12 +152,12 @@ final class Changeover {
     }
 
     private long schedule(long now) {
-        if (now >= silentAtNs) {
-            return NEVER;
-        }
         if (now >= roundAtNs) {
             roundAtNs = now + ROUND_NS;
-            proposer.propose(new Command.Schedule(fence.version(), silentAtNs - now));
+            long leftNs = Math.max(0, silentAtNs - now);
+            sides.forEach(
+                    side -> send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
+            proposer.propose(new Command.Schedule(fence.version(), leftNs));
         }
         return roundAtNs;
     }
@@ -164,9 +178,13 @@ final class Changeover {
             side.silentAtNs = Math.max(side.silentAtNs, side.answeredNs + forNs + Timing.CLOCK_MARGIN_NS);
         }
         side.asked = side.slot().lastHolder();
-        Link broker = mesh.link(side.asked, Role.BROKER);
-        if (broker != null) {
-            broker.send(new FenceMessage.Close(fence.roomId(), fence.version(), asker, untilNs).write(new Writer()));
+        send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, untilNs));
+    }
+
+    private void send(String broker, FenceMessage message) {
+        Link link = mesh.link(broker, Role.BROKER);
+        if (link != null) {
+            link.send(message.write(new Writer()));
         }
     }
 
@@ -181,7 +199,7 @@ final class Changeover {
             boolean overdue = side.roundsUnanswered > ROUNDS_BEFORE_DEPOSING
                     || brokers.silentNs(slot.broker()) >= BrokerWatch.SILENT_AFTER_NS;
             if (carried && overdue && side.silentAtNs == NEVER && !slot.broker().isEmpty() && deposable.test(slot)) {
-                proposer.propose(new Command.Depose(slot.id(), slot.epoch()));
+                warden.deposeUnlessNeeded(slot);
             }
         }
     }

@@ -50,6 +50,10 @@ final class Proposer {
         }
     }
 
+    boolean isOnItsWay(Command command) {
+        return waiting.contains(command) || inFlight.contains(command);
+    }
+
     /**
      * A follower is waiting to apply something. It would hear of the commit only with the next entry or heartbeat, so
      * for as long as it may wait, the last entry of each burst is followed by an empty one.

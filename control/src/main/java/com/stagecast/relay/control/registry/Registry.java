@@ -48,6 +48,8 @@ public final class Registry implements Machine, Operations {
     private final Enrolment enrolment;
     private final Leases leases;
     private final Voters voters;
+    private final Franchise franchise;
+    private final Coverage coverage;
     private final Barrier barrier;
     private final BrokerWatch brokers;
     private final Turnstile turnstile;
@@ -70,17 +72,19 @@ public final class Registry implements Machine, Operations {
         log = opener.open(state);
         proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
         leases = new Leases(env, mesh.catalog(), proposer);
-        voters = new Voters(env, state);
         brokers = new BrokerWatch(env, mesh);
-        barrier = new Barrier(env, mesh, state, voters, brokers, proposer);
-        warden = new Warden(mesh.catalog(), brokers, voters, proposer);
+        voters = new Voters(env, state, brokers);
+        rolls = new Rolls(env, mesh.catalog(), state.speakers());
+        coverage = new Coverage(env, mesh.catalog(), rolls);
+        franchise = new Franchise(state, voters, brokers, rolls);
+        warden = new Warden(env, state, brokers, voters, coverage, rolls, proposer);
+        barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
         lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
-        calls = new Calls(env, state, voters, barrier, survey, this::offer);
+        calls = new Calls(env, state, voters, franchise, barrier, survey, this::offer);
         enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh, survey);
-        rolls = new Rolls(env, mesh.catalog(), state.speakers());
         reads = new Reads(
                 state,
                 survey,
@@ -149,8 +153,9 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
-            next = Math.min(next, Math.min(leases.onTick(now), tend(now)));
+            next = Math.min(next, leases.onTick(now));
         }
+        next = Math.min(next, tend(now));
         next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
         return Math.min(next, proposer.onTick(now));
     }
@@ -167,8 +172,11 @@ public final class Registry implements Machine, Operations {
     private long tend(long now) {
         if (now >= tendAtNs) {
             tendAtNs = now + BrokerWatch.PROBE_INTERVAL_NS / 2;
-            warden.tend();
-            voters.tend(proposer);
+            warden.tend(leading);
+            voters.forgetTheDeparted();
+            if (leading) {
+                franchise.tend(proposer);
+            }
         }
         return tendAtNs;
     }
@@ -179,7 +187,7 @@ public final class Registry implements Machine, Operations {
             leading = log.isLeader();
             mesh.feed().setLeads(leading);
             leader = named;
-            barrier.reset();
+            barrier.reset(leading);
             turnstile.reset();
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);
@@ -233,16 +241,15 @@ public final class Registry implements Machine, Operations {
                     leases.onRequest(from, nonce);
                 }
             }
-            case FenceMessage.Progress progress
+            case FenceMessage.Progress progress when from.role() == Role.DIRECTORY -> onProgress(from, progress);
+            case FenceMessage.Sight sight
             when from.role() == Role.DIRECTORY -> {
-                if (voters.onProgress(from, progress)) {
-                    barrier.wake();
-                    calls.onProgress();
-                }
+                coverage.onSight(from, sight);
+                onProgress(from, sight.progress());
             }
             case FenceMessage.Ack ack
             when from.role() == Role.BROKER -> {
-                brokers.onAnswer(from);
+                brokers.onAnswer(from, ack);
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);
             }
@@ -251,10 +258,18 @@ public final class Registry implements Machine, Operations {
         }
     }
 
+    private void onProgress(Link roomServer, FenceMessage.Progress progress) {
+        if (voters.onProgress(roomServer, progress)) {
+            barrier.wake();
+            calls.onProgress();
+        }
+    }
+
     private final class Observer implements RegistryState.Observer {
         @Override
         public void onMark(long nonce) {
             leases.onMark(nonce);
+            barrier.onMark(nonce);
             turnstile.onMark(nonce);
             calls.onMark(nonce);
         }

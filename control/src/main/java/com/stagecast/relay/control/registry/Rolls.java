@@ -7,6 +7,7 @@ import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the brokers' {@link Census} says. Every member hears them, so a new leader has them at hand. A speaker is lost
@@ -35,10 +37,14 @@ final class Rolls {
     private final Map<String, Run> runs = new HashMap<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
     private final Map<Speaker, Sighting> sightings = new LinkedHashMap<>();
+    private final Map<String, Map<Long, Stay>> holdersByBroker = new HashMap<>();
     private long tendAtNs;
 
     /** A broker's unbroken run of calls, in which it has named everybody by {@code completeAtNs}. */
     private record Run(long completeAtNs, long lastNs) {}
+
+    /** A room's holder at one broker. */
+    private record Stay(long sinceNs, long untilNs) {}
 
     /** They are speaking while either broker says so. */
     private record Sighting(long untilNs, long speakingUntilNs, Bitrate bitrate) {}
@@ -82,6 +88,14 @@ final class Rolls {
             public void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
                 Speaker speaker = new Speaker(room, participant);
                 boolean fits = sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker);
+                if (catalog.room(room) instanceof Room known && known.floor().isHeldBy(participant)) {
+                    holdersByBroker
+                            .computeIfAbsent(from.node(), _ -> new HashMap<>())
+                            .merge(
+                                    room,
+                                    new Stay(nowNs, after(nowNs, 1)),
+                                    (old, stay) -> new Stay(old.sinceNs(), stay.untilNs()));
+                }
                 if (fits && catalog.room(room) != null) {
                     Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0, new Bitrate(0, 0)));
                     sightings.put(
@@ -98,6 +112,21 @@ final class Rolls {
     /** Whether a bridge of its cell hears a node. */
     boolean hears(String node) {
         return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
+    }
+
+    boolean isCalledBy(String broker) {
+        return runs.get(broker) instanceof Run run && isCurrent(run);
+    }
+
+    /** Whether the holder of one of a slot's rooms has had the time to reach both brokers, and has reached only this one. */
+    boolean hasHolderToItself(Slot slot) {
+        return holdersByBroker.getOrDefault(slot.broker(), Map.of()).entrySet().stream()
+                .filter(each ->
+                        each.getValue().untilNs() > after(each.getValue().sinceNs(), 2))
+                .map(each -> catalog.room(each.getKey()))
+                .anyMatch(room -> room != null
+                        && room.slot(slot.lane()) == slot.id()
+                        && !Stream.of(Lane.values()).allMatch(lane -> hasHolder(catalog.broker(room, lane), room)));
     }
 
     /** Whether this member would know if one of the room's speakers came or went. */
@@ -129,6 +158,8 @@ final class Rolls {
         }
         tendAtNs = nowNs + SpeakerState.ROLL_CALL_NS;
         runs.values().removeIf(run -> !isCurrent(run));
+        holdersByBroker.values().forEach(stays -> stays.values().removeIf(stay -> stay.untilNs() < nowNs));
+        holdersByBroker.values().removeIf(Map::isEmpty);
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         sightings.entrySet().removeIf(each -> each.getValue().untilNs() < nowNs && isOver(each));
         if (leading) {
@@ -142,6 +173,11 @@ final class Rolls {
             Stream.concat(lost, connected).limit(MAX_PROPOSALS).forEach(propose);
         }
         return tendAtNs;
+    }
+
+    private boolean hasHolder(@Nullable Node broker, Room room) {
+        return broker != null
+                && holdersByBroker.getOrDefault(broker.name(), Map.of()).containsKey(room.id());
     }
 
     private boolean isOver(Map.Entry<Speaker, Sighting> sighting) {

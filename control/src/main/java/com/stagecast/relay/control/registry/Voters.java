@@ -1,17 +1,16 @@
 package com.stagecast.relay.control.registry;
 
-import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.FormerVoters;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
 import java.util.List;
@@ -21,22 +20,22 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * How far the bridges have got, and from that, which catalog version every lease from the cells must carry. A bridge's
- * progress stays true for ever, so every member keeps it, and a new leader has it at hand.
+ * How far the voters have got, and from that, which catalog version every lease from the cells must carry. That stays true
+ * for ever, so every member keeps it, and a new leader has it at hand.
  */
 final class Voters {
     private static final long HEARD_WITHIN_NS = Timing.SECOND;
 
-    /** Longer than a bridge takes to restart. */
-    private static final long REPLACE_AFTER_NS = 10 * Timing.SECOND;
-
     private final Env env;
     private final RegistryState state;
     private final Catalog catalog;
+    private final BrokerWatch brokers;
     private final long startedNs;
     private final Map<String, Report> reports = new HashMap<>();
+    private final Map<List<String>, Long> reachedTogether = new HashMap<>();
 
-    private record Report(long version, long atNs) {}
+    /** @param sentNs the earliest at which the voter can have said it */
+    private record Report(String cell, long version, long sentNs, long atNs) {}
 
     /**
      * The catalog versions below which the cells can grant a lane's brokers no lease from now on.
@@ -50,23 +49,39 @@ final class Voters {
         }
     }
 
-    Voters(Env env, RegistryState state) {
+    Voters(Env env, RegistryState state, BrokerWatch brokers) {
         this.env = env;
         this.state = state;
         this.catalog = state.catalog();
+        this.brokers = brokers;
         this.startedNs = env.nowNs();
     }
 
     /** Says whether it may move a barrier, which a cell that claims ever more cannot keep doing. */
     boolean onProgress(Link roomServer, FenceMessage.Progress progress) {
-        Node bridge = catalog.node(progress.bridge());
-        if (bridge == null || !bridge.has(Role.BRIDGE) || !bridge.cell().equals(roomServer.cell())) {
+        long now = env.nowNs();
+        Report old = reports.get(progress.voter());
+        // One that has been removed may still confirm that.
+        Node node = catalog.node(Electorate.nodeOf(progress.voter()));
+        if (!roomServer.cell().equals(node != null ? node.cell() : old != null ? old.cell() : null)) {
             env.counters().dropped("progress_of_foreign_bridge").increment();
             return false;
         }
-        long before = version(bridge.name());
-        reports.put(bridge.name(), new Report(Math.max(before, progress.version()), env.nowNs()));
-        return progress.version() > before && before < catalog.version();
+        if (!roomServer.clock().isKnown()) {
+            return false;
+        }
+        long before = version(progress.voter());
+        long sentNs = roomServer.clock().earliestLocalNs(progress.sentUs(), now);
+        reports.put(
+                progress.voter(),
+                old != null && progress.version() < before
+                        ? new Report(old.cell(), before, old.sentNs(), now)
+                        : new Report(roomServer.cell(), progress.version(), sentNs, now));
+        boolean moved = version(progress.voter()) > before && before < catalog.version();
+        if (moved) {
+            electorates().forEach(this::reachedByBlockingSet);
+        }
+        return moved;
     }
 
     /** From now on the cells can grant a broker of this lane no lease with a version below this. */
@@ -86,7 +101,7 @@ final class Voters {
     }
 
     private long blockedBelow(Lane lane, ToLongFunction<List<String>> reached) {
-        long version = reached.applyAsLong(catalog.voters(lane));
+        long version = reached.applyAsLong(Electorate.of(catalog, lane));
         for (FormerVoters former : state.formerVoters()) {
             if (former.lane() == lane && !isRetired(former)) {
                 version = Math.min(version, reached.applyAsLong(former.voters()));
@@ -95,58 +110,75 @@ final class Voters {
         return version;
     }
 
-    boolean isHeard(String bridge) {
-        return reports.containsKey(bridge) && silentNs(bridge) < HEARD_WITHIN_NS;
+    boolean isHeard(String voter) {
+        return reports.containsKey(voter) && silentNs(voter) < HEARD_WITHIN_NS;
+    }
+
+    long silentNs(String voter) {
+        Report report = reports.get(voter);
+        return env.nowNs() - (report == null ? startedNs : report.atNs());
     }
 
     /** Whether enough of a lane's voters are heard for a barrier to pass. */
     boolean areInTouch(Lane lane) {
-        List<String> voters = catalog.voters(lane);
+        List<String> voters = Electorate.of(catalog, lane);
         return voters.stream().filter(this::isHeard).count() >= blockingSetSize(voters);
     }
 
-    /** For the leader: finishes changes of voters, and gives a cell's vote to a bridge that can cast it. */
-    void tend(Proposer proposer) {
-        state.formerVoters().stream()
-                .filter(this::isRetired)
-                .forEach(former -> proposer.propose(new Command.Retire(former.lane(), former.until())));
-        for (Node bridge : catalog.nodes(Role.BRIDGE)) {
-            Cell cell = catalog.cell(bridge.cell());
-            String voter = cell == null ? bridge.name() : cell.voter(bridge.lane());
-            boolean needed = voter.isEmpty() || silentNs(voter) > REPLACE_AFTER_NS;
-            if (needed && isHeard(bridge.name()) && areInTouch(bridge.lane())) {
-                proposer.propose(new Command.Enlist(bridge.name()));
-            }
-        }
-        reports.keySet().removeIf(bridge -> catalog.node(bridge) == null);
+    /**
+     * Each of their majorities now holds a vote that is good only with a catalog in which they are replaced. Or it was a lone
+     * voter, and the brokers have that catalog: one that restarts with an older takes its first lease from the registry.
+     */
+    boolean isRetired(FormerVoters former) {
+        return reachedByBlockingSet(former.voters()) >= former.until()
+                || (former.voters().size() == 1
+                        && lastHolders(former.lane()).allMatch(broker -> brokers.hasReached(broker, former.until())));
     }
 
-    /** Each of their majorities now holds a vote that is good only with a catalog in which they are replaced. */
-    private boolean isRetired(FormerVoters former) {
-        return reachedByBlockingSet(former.voters()) >= former.until();
+    /** The brokers that may be forwarding in a lane. */
+    Stream<String> lastHolders(Lane lane) {
+        return catalog.slots().stream()
+                .filter(slot -> slot.lane() == lane && !slot.lastHolder().isEmpty())
+                .map(Slot::lastHolder);
     }
 
+    void forgetTheDeparted() {
+        List<List<String>> electorates = electorates();
+        reachedTogether.keySet().retainAll(electorates);
+        reports.keySet()
+                .removeIf(voter -> catalog.node(Electorate.nodeOf(voter)) == null
+                        && electorates.stream().noneMatch(voters -> voters.contains(voter)));
+    }
+
+    private List<List<String>> electorates() {
+        return Stream.concat(
+                        Stream.of(Lane.values()).map(lane -> Electorate.of(catalog, lane)),
+                        state.formerVoters().stream().map(FormerVoters::voters))
+                .toList();
+    }
+
+    /**
+     * Only reports of about the same time count together. A voter that restarts can catch up from the others, and so lose a
+     * version that they had yet to get.
+     */
     private long reachedByBlockingSet(List<String> voters) {
         long[] versions = voters.stream().mapToLong(this::version).sorted().toArray();
-        return voters.isEmpty() ? Long.MAX_VALUE : versions[versions.length - blockingSetSize(voters)];
+        return voters.isEmpty()
+                ? Long.MAX_VALUE
+                : reachedTogether.merge(voters, versions[versions.length - blockingSetSize(voters)], Math::max);
     }
 
     /**
      * The fewest voters who share two with every majority, since one may be lying. In a small cluster that would be all of
      * them, and a dead cell would stop every hand-off, so there they share one.
      */
-    private static int blockingSetSize(List<String> voters) {
+    static int blockingSetSize(List<String> voters) {
         int sharingOne = voters.size() - voters.size() / 2;
         return sharingOne + 1 < voters.size() ? sharingOne + 1 : sharingOne;
     }
 
-    private long version(String bridge) {
-        Report report = reports.get(bridge);
-        return report == null ? 0 : report.version();
-    }
-
-    private long silentNs(String bridge) {
-        Report report = reports.get(bridge);
-        return env.nowNs() - (report == null ? startedNs : report.atNs());
+    private long version(String voter) {
+        Report report = reports.get(voter);
+        return report == null || env.nowNs() - report.sentNs() > FenceMessage.Progress.LIFE_NS ? 0 : report.version();
     }
 }

@@ -1,9 +1,12 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.Placement;
+import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Comparator;
@@ -11,7 +14,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Decides, on the leader, which brokers lose their slots and which get them. */
+/**
+ * Decides, on the leader, which brokers lose their slots and which get them. One that may be carrying a room loses its slot
+ * only while the room's other lane is known to do the same.
+ */
 final class Warden {
     /** How long a broker must have answered before another is deposed in its favour. */
     private static final long STEADY_NS = 2 * Timing.SECOND;
@@ -22,50 +28,112 @@ final class Warden {
     /** How long an idle broker must have answered before it relieves one that holds several slots. */
     private static final long REBALANCE_NS = 30 * Timing.SECOND;
 
+    private final Env env;
     private final Catalog catalog;
+    private final Placement placement;
     private final BrokerWatch brokers;
     private final Voters voters;
+    private final Coverage coverage;
+    private final Rolls rolls;
     private final Proposer proposer;
     private final Map<Integer, String> lastRegions = new HashMap<>();
+    private final Map<Integer, Tenure> tenures = new HashMap<>();
 
-    Warden(Catalog catalog, BrokerWatch brokers, Voters voters, Proposer proposer) {
-        this.catalog = catalog;
+    /** What this member has seen of a slot in one epoch. */
+    private static final class Tenure {
+        final long epoch;
+        final long sinceNs;
+        long reachedCellsNs;
+
+        Tenure(long epoch, long nowNs) {
+            this.epoch = epoch;
+            sinceNs = reachedCellsNs = nowNs;
+        }
+    }
+
+    Warden(
+            Env env,
+            RegistryState state,
+            BrokerWatch brokers,
+            Voters voters,
+            Coverage coverage,
+            Rolls rolls,
+            Proposer proposer) {
+        this.env = env;
+        this.catalog = state.catalog();
+        this.placement = state.placement();
         this.brokers = brokers;
         this.voters = voters;
+        this.coverage = coverage;
+        this.rolls = rolls;
         this.proposer = proposer;
     }
 
-    void tend() {
+    /** Every member keeps watch, so that a new leader need not start over. */
+    void tend(boolean leading) {
         for (Slot slot : catalog.slots()) {
             Node holder = catalog.node(slot.broker());
             if (holder != null) {
                 lastRegions.put(slot.id(), holder.region());
-                if (hasFailed(slot) || mayMove(slot, holder)) {
-                    proposer.propose(new Command.Depose(slot.id(), slot.epoch()));
+                Tenure tenure = tenure(slot);
+                tenure.reachedCellsNs = coverage.isCutOff(holder) ? tenure.reachedCellsNs : env.nowNs();
+                if (leading && (hasFailed(slot) || reachesNoCell(slot) || mayMove(slot, holder))) {
+                    deposeUnlessNeeded(slot);
                 }
-            } else if (slot.deposed().isEmpty()) {
+            } else if (leading && slot.deposed().isEmpty()) {
                 successor(slot, 0)
                         .ifPresent(next -> proposer.propose(new Command.Fill(slot.id(), slot.epoch(), next.name())));
             }
         }
     }
 
-    /**
-     * A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours. So it
-     * is deposed only if its barrier can pass, and promptly only while the other lane can carry on.
-     */
-    private boolean hasFailed(Slot slot) {
-        long silentNs = brokers.silentNs(slot.broker());
-        if (silentNs < BrokerWatch.SILENT_AFTER_NS || !voters.areInTouch(slot.lane())) {
-            return false;
+    /** Nor while the slot's barrier could not pass. */
+    void deposeUnlessNeeded(Slot slot) {
+        Node holder = catalog.node(slot.broker());
+        if (holder != null && voters.areInTouch(slot.lane()) && !isNeeded(slot, holder)) {
+            proposer.propose(deposal(slot));
         }
-        boolean otherLaneCarries = catalog.slots().stream()
-                .anyMatch(other -> other.lane() != slot.lane() && brokers.isAnswering(other.broker()));
-        boolean replaceable = successor(slot, STEADY_NS).isPresent();
-        return otherLaneCarries ? replaceable || silentNs >= PATIENCE_NS : replaceable && silentNs >= PATIENCE_NS;
     }
 
-    /** A planned move, off a broker that drains or holds several slots: one at a time, and only when all is well. */
+    /** A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours. */
+    private boolean isNeeded(Slot slot, Node holder) {
+        boolean mayHaveLease = brokers.isAnswering(holder.name()) || !coverage.isOutvoted(holder);
+        return mayHaveLease
+                && coverage.mayReachAnyCell(holder)
+                && !placement.twins(slot).stream().allMatch(twin -> standsIn(twin, holder));
+    }
+
+    /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */
+    private boolean standsIn(Slot twin, Node holder) {
+        return catalog.node(twin.broker()) instanceof Node broker
+                && brokers.steadyNs(broker.name()) >= BrokerWatch.SILENT_AFTER_NS
+                && env.nowNs() - tenure(twin).sinceNs >= STEADY_NS
+                && !proposer.isOnItsWay(deposal(twin))
+                && coverage.standsIn(broker, holder, STEADY_NS);
+    }
+
+    /** Promptly only while the other lane answers, since a fault that takes both may pass. */
+    private boolean hasFailed(Slot slot) {
+        long silentNs = brokers.silentNs(slot.broker());
+        if (silentNs < BrokerWatch.SILENT_AFTER_NS) {
+            return false;
+        }
+        boolean otherLaneAnswers = catalog.slots().stream()
+                .anyMatch(other -> other.lane() != slot.lane() && brokers.isAnswering(other.broker()));
+        boolean replaceable = successor(slot, STEADY_NS).isPresent();
+        return otherLaneAnswers ? replaceable || silentNs >= PATIENCE_NS : replaceable && silentNs >= PATIENCE_NS;
+    }
+
+    private boolean reachesNoCell(Slot slot) {
+        return env.nowNs() - tenure(slot).reachedCellsNs >= STEADY_NS
+                && brokers.isAnswering(slot.broker())
+                && successor(slot, STEADY_NS).isPresent();
+    }
+
+    /**
+     * A planned move, off a broker that drains or holds several slots: one at a time, and only when all is well. A speaker
+     * who reaches no other broker holds it up until the drain's deadline.
+     */
     private boolean mayMove(Slot slot, Node holder) {
         boolean draining = holder.drainByMs() != 0;
         if (!draining && slotsOf(holder) < 2) {
@@ -74,8 +142,8 @@ final class Warden {
         boolean first = catalog.slots().stream().noneMatch(other -> other.id() < slot.id() && isUnwanted(other));
         return first
                 && isUnwanted(slot)
-                && voters.areInTouch(slot.lane())
-                && catalog.slots().stream().allMatch(each -> brokers.steadyNs(each.broker()) >= STEADY_NS);
+                && catalog.slots().stream().allMatch(each -> brokers.steadyNs(each.broker()) >= STEADY_NS)
+                && ((draining && env.wallMs() >= holder.drainByMs()) || !rolls.hasHolderToItself(slot));
     }
 
     private boolean isUnwanted(Slot slot) {
@@ -93,16 +161,29 @@ final class Warden {
                                 .isPresent();
     }
 
-    /** Prefers, in this order: not draining, apart from the other lane, steady, idle, and where the last holder was. */
+    /**
+     * One that reaches a cell. Prefers, in this order: not draining, apart from the other lane, steady, idle, and where the
+     * last holder was.
+     */
     private Optional<Node> successor(Slot slot, long steadyNs) {
         return catalog.nodes(Role.BROKER).stream()
                 .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
-                .filter(node -> brokers.steadyNs(node.name()) >= steadyNs)
+                .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
                 .min(Comparator.<Node, Boolean>comparing(node -> node.drainByMs() != 0)
                         .thenComparing(this::sharesMachine)
                         .thenComparing(node -> brokers.steadyNs(node.name()) < STEADY_NS)
                         .thenComparingLong(this::slotsOf)
                         .thenComparing(node -> !node.region().equals(lastRegions.get(slot.id()))));
+    }
+
+    private Tenure tenure(Slot slot) {
+        return tenures.compute(
+                slot.id(),
+                (_, old) -> old != null && old.epoch == slot.epoch() ? old : new Tenure(slot.epoch(), env.nowNs()));
+    }
+
+    private static Command deposal(Slot slot) {
+        return new Command.Depose(slot.id(), slot.epoch());
     }
 
     private boolean sharesMachine(Node broker) {

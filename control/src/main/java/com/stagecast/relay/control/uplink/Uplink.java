@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.uplink;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -16,11 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * A room server's side of its links to the registry. It passes fence messages between the cell's bridges and the
+ * A room server's side of its links to the registry. It passes fence messages between the cell's voters and the
  * registry, which needs no majority of the directory, and answers the registry's {@link Question}s. It has no timers.
  */
 public final class Uplink {
@@ -49,10 +51,11 @@ public final class Uplink {
 
     private void onFence(Link from, Reader in) {
         switch (FenceMessage.read(in)) {
-            case FenceMessage.Progress progress
-            when from.role() == Role.BRIDGE && progress.bridge().equals(from.node()) -> tellRegistry(progress);
+            case FenceMessage.Progress progress -> relay(from, progress, restated -> restated);
+            case FenceMessage.Sight(FenceMessage.Progress progress, List<String> brokers) ->
+                relay(from, progress, restated -> new FenceMessage.Sight(restated, brokers));
             case FenceMessage.LeaseRequest request
-            when from.role() == Role.BRIDGE -> {
+            when from.role() != Role.REGISTRY -> {
                 leaseRequests.put(request.nonce(), from);
                 if (leaseRequests.size() > MAX_LEASE_REQUESTS) {
                     leaseRequests.pollFirstEntry();
@@ -68,6 +71,17 @@ public final class Uplink {
                 }
             }
             default -> throw new MalformedException("not a fence message for a room server");
+        }
+    }
+
+    /** Restates the report's time on this clock. */
+    private void relay(Link from, FenceMessage.Progress progress, Function<FenceMessage.Progress, FenceMessage> as) {
+        if (!progress.voter().equals(from.role() == Role.BRIDGE ? from.node() : Electorate.second(from.node()))) {
+            throw new MalformedException("a voter reports only for itself");
+        }
+        if (from.clock().isKnown()) {
+            long sentNs = from.clock().earliestLocalNs(progress.sentUs(), env.nowNs());
+            tellRegistry(as.apply(new FenceMessage.Progress(progress.voter(), progress.version(), sentNs / 1000)));
         }
     }
 

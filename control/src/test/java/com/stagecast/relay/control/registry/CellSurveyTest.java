@@ -270,12 +270,14 @@ class CellSurveyTest {
     private final class RoomServer implements CellRecords {
         final NavigableMap<String, Seat> seats = new TreeMap<>();
         final List<Server> servers = new ArrayList<>();
+        final Env env;
         final Mesh mesh;
         final Uplink uplink;
         long era = 1;
 
         RoomServer(Node node) {
             NodeContext context = context(node);
+            env = context.env();
             mesh = ((SimProcess) context.env()).run(new Mesh(context, Role.DIRECTORY));
             uplink = new Uplink(context, mesh, this);
         }
@@ -283,7 +285,8 @@ class CellSurveyTest {
         void report(String bridge) {
             mesh.links(Role.REGISTRY)
                     .getFirst()
-                    .send(new FenceMessage.Progress(bridge, mesh.catalog().version()).write(new Writer()));
+                    .send(new FenceMessage.Progress(bridge, mesh.catalog().version(), env.nowNs() / 1000)
+                            .write(new Writer()));
         }
 
         void seat(String participant, long generation, String server) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.catalog;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
 
 /**
  * A cell.
@@ -10,12 +11,53 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param weight its share of new listeners, relative to the other cells
  * @param drainByMs the Unix time by which its listeners must have moved, or 0 if it is not draining
  * @param voterA the one bridge that casts its vote on the leases of lane A's brokers, or empty if it has no vote there
+ * @param secondsA the voice servers that vote beside that bridge while no other cell has a vote; see {@link Electorate}
  */
-public record Cell(String name, int weight, long drainByMs, String voterA, String voterB) implements Entry {
+public record Cell(
+        String name,
+        int weight,
+        long drainByMs,
+        String voterA,
+        String voterB,
+        List<String> secondsA,
+        List<String> secondsB)
+        implements Entry {
     public static final int DEFAULT_WEIGHT = 100;
+
+    public Cell(String name, int weight, long drainByMs, String voterA, String voterB) {
+        this(name, weight, drainByMs, voterA, voterB, List.of(), List.of());
+    }
 
     public String voter(Lane lane) {
         return lane == Lane.A ? voterA : voterB;
+    }
+
+    public List<String> seconds(Lane lane) {
+        return lane == Lane.A ? secondsA : secondsB;
+    }
+
+    public Cell with(int newWeight, long newDrainByMs) {
+        return new Cell(name, newWeight, newDrainByMs, voterA, voterB, secondsA, secondsB);
+    }
+
+    public Cell with(Lane lane, String voter, List<String> seconds) {
+        return lane == Lane.A
+                ? new Cell(name, weight, drainByMs, voter, voterB, seconds, secondsB)
+                : new Cell(name, weight, drainByMs, voterA, voter, secondsA, seconds);
+    }
+
+    boolean hasSeconds() {
+        return !secondsA.isEmpty() || !secondsB.isEmpty();
+    }
+
+    void writeWithSeconds(Writer out) {
+        write(out);
+        out.list(secondsA, Writer::text).list(secondsB, Writer::text);
+    }
+
+    static Cell readWithSeconds(Reader in) {
+        Cell cell = read(in);
+        return cell.with(Lane.A, cell.voterA, in.list(Reader::text)).with(Lane.B, cell.voterB, in.list(Reader::text));
     }
 
     void write(Writer out) {

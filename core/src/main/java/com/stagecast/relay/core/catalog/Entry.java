@@ -20,6 +20,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     static void write(Writer out, Entry entry) {
         switch (entry) {
             case Node node -> node.write(out.u8(1));
+            case Cell cell when cell.hasSeconds() -> cell.writeWithSeconds(out.u8(21));
             case Cell cell -> cell.write(out.u8(2));
             case Slot slot -> slot.write(out.u8(3));
             case Room room
@@ -45,6 +46,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
                 Notice notice = new Notice(in.varint(), in.varint());
                 yield Room.read(in).with(notice);
             }
+            case 21 -> Cell.readWithSeconds(in);
             default -> throw new MalformedException("unknown kind of catalog entry");
         };
     }

@@ -3,13 +3,17 @@ package com.stagecast.relay.core.fence;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** What brokers, voting bridges and the registry say to keep leases and pass the barrier. Any of it may be lost. */
 public sealed interface FenceMessage {
     /**
-     * A broker asks every registry member and every voting bridge for a lease. A bridge that has just started asks the
-     * registry the same, through its room server, to learn how far it must catch up before it votes.
+     * A broker asks every registry member and every bridge for a lease. A voter that has just started asks the same of the
+     * registry, through its room server, and later of the brokers, to learn how far it must catch up before it votes.
      */
     record LeaseRequest(long nonce) implements FenceMessage {}
 
@@ -19,14 +23,52 @@ public sealed interface FenceMessage {
      */
     record LeaseGrant(long nonce, long version) implements FenceMessage {}
 
-    /** A bridge will never again vote with a version below this. Its room server passes that on to the registry. */
-    record Progress(String bridge, long version) implements FenceMessage {}
+    /** The {@link LeaseGrant} of a voice server, as its bridge passes it on. */
+    record Vote(String second, long nonce, long version) implements FenceMessage {}
+
+    /**
+     * A voter has this version. Its room server passes that on to the registry.
+     *
+     * @param sentUs when the voter said so, or earlier, on the sender's clock
+     */
+    record Progress(String voter, long version, long sentUs) implements FenceMessage {
+        public static final long INTERVAL_NS = 200 * Timing.MS;
+
+        /** For how long after it is sent the registry counts it. */
+        public static final long LIFE_NS = 2 * Timing.SECOND;
+
+        private Writer writeFields(Writer out) {
+            return out.text(voter).varint(version).u64(sentUs);
+        }
+
+        private static Progress readFields(Reader in) {
+            return new Progress(in.text(), in.varint(), in.u64());
+        }
+    }
+
+    /** A bridge's regular report, which also names the brokers that answer it. */
+    record Sight(Progress progress, List<String> brokers) implements FenceMessage {
+        private static final int MAX_BROKERS = 24;
+
+        /** As many as it takes to name them all, and at least one. */
+        public static Stream<Sight> of(Progress progress, List<String> brokers) {
+            return brokers.isEmpty()
+                    ? Stream.of(new Sight(progress, brokers))
+                    : brokers.stream()
+                            .gather(Gatherers.windowFixed(MAX_BROKERS))
+                            .map(some -> new Sight(progress, some));
+        }
+    }
 
     /** The registry asks a broker to confirm a fence. The room is 0 for a fence that is not about one room. */
     record Query(long room, long version) implements FenceMessage {}
 
-    /** The broker has reached the version, and captured nothing it admitted for the room in the last {@code quietNs}. */
-    record Ack(long room, long version, long quietNs) implements FenceMessage {}
+    /**
+     * The broker has reached the version, and captured nothing it admitted for the room in the last {@code quietNs}.
+     *
+     * @param missedUpTo it may let nobody talk on under a notice up to this version, and would under a new one; or 0
+     */
+    record Ack(long room, long version, long quietNs, long missedUpTo) implements FenceMessage {}
 
     /**
      * The registry asks a broker for a deadline on the voices that a notice ends. The first that it gets fixes one.
@@ -44,16 +86,28 @@ public sealed interface FenceMessage {
      */
     record Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn) implements FenceMessage {}
 
+    /**
+     * The wait that the registry is about to commit for a notice. A broker admits the successor only once it has been
+     * committed, but counts it from now, so that an election in between adds nothing to it.
+     */
+    record Countdown(long room, long version, long leftNs) implements FenceMessage {}
+
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
         out.clear().choice(Topic.FENCE);
         return switch (this) {
             case LeaseRequest(long nonce) -> out.u8(1).u64(nonce);
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
-            case Progress(String bridge, long version) -> out.u8(3).text(bridge).varint(version);
+            case Progress progress -> progress.writeFields(out.u8(3));
+            case Sight(Progress progress, List<String> brokers) ->
+                progress.writeFields(out.u8(8)).list(brokers, Writer::text);
+            case Vote(String second, long nonce, long version) ->
+                out.u8(9).text(second).u64(nonce).varint(version);
+            case Countdown(long room, long version, long leftNs) ->
+                out.u8(10).varint(room).varint(version).varint(leftNs);
             case Query(long room, long version) -> out.u8(4).varint(room).varint(version);
-            case Ack(long room, long version, long quietNs) ->
-                out.u8(5).varint(room).varint(version).varint(quietNs);
+            case Ack(long room, long version, long quietNs, long missedUpTo) ->
+                out.u8(5).varint(room).varint(version).varint(quietNs).varint(missedUpTo);
             case Close(long room, long version, long asker, long untilNs) ->
                 out.u8(6).varint(room).varint(version).u64(asker).u64(untilNs);
             case Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn) ->
@@ -65,11 +119,14 @@ public sealed interface FenceMessage {
         return switch (in.u8()) {
             case 1 -> new LeaseRequest(in.u64());
             case 2 -> new LeaseGrant(in.u64(), in.varint());
-            case 3 -> new Progress(in.text(), in.varint());
+            case 3 -> Progress.readFields(in);
             case 4 -> new Query(in.varint(), in.varint());
-            case 5 -> new Ack(in.varint(), in.varint(), in.varint());
+            case 5 -> new Ack(in.varint(), in.varint(), in.varint(), in.varint());
             case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
             case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool());
+            case 8 -> new Sight(Progress.readFields(in), in.list(Reader::text));
+            case 9 -> new Vote(in.text(), in.u64(), in.varint());
+            case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown fence message");
         };
     }

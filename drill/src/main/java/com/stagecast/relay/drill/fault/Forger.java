@@ -62,7 +62,9 @@ final class Forger {
 
     private void forgeProgress(Node bridge) {
         if (!bridge.cell().equals(context.self().cell())) {
-            tellRegistry(new FenceMessage.Progress(bridge.name(), Long.MAX_VALUE).write(out));
+            tellRegistry(new FenceMessage.Progress(
+                            bridge.name(), Long.MAX_VALUE, context.env().nowNs() / 1000)
+                    .write(out));
         }
     }
 

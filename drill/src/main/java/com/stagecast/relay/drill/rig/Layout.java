@@ -102,6 +102,18 @@ public final class Layout {
         return add(Role.VOICE, cell, others.size(), others.getFirst().region(), false);
     }
 
+    public Node addBridge(String cell, Lane lane) {
+        List<Node> others = nodes(Role.BRIDGE, cell).stream()
+                .filter(bridge -> bridge.lane() == lane)
+                .toList();
+        return add(
+                Role.BRIDGE,
+                cell,
+                2 * others.size() + lane.ordinal(),
+                others.getFirst().region(),
+                false);
+    }
+
     /** Every voice server, as the names in a relay's URL would resolve. */
     public List<Address> doors() {
         return nodes.stream()

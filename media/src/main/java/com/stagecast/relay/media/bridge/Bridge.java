@@ -15,6 +15,7 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.Subscriber;
+import com.stagecast.relay.media.vote.Teller;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -46,7 +47,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Mesh mesh;
     private final Subscriber brokers;
     private final Publisher voiceServers;
-    private final Voter voter;
+    private final Teller teller;
     private final RollCall rollCall;
     private final Long2ObjectMap<Newest> newestByRoom = new Long2ObjectOpenHashMap<>();
     private long censusAtNs;
@@ -65,10 +66,10 @@ public final class Bridge implements Machine, FrameSink {
         brokers = new Subscriber(env, mesh, bookmarks, Role.BROKER, self.lane(), this::brokerOf, this);
         voiceServers = new Publisher(
                 env, mesh.catalog(), bookmarks, CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
-        voter = new Voter(env, mesh, self.name());
+        teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         mesh.on(Topic.ROLL, rollCall::onAnswer);
-        mesh.on(Topic.FENCE, voter::onMessage);
+        mesh.on(Topic.FENCE, teller::onMessage);
         mesh.on(Topic.DIRECTORY, this::onMissing);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() == Role.BROKER) {
@@ -92,7 +93,7 @@ public final class Bridge implements Machine, FrameSink {
             takeCensus();
         }
         long audioNs = Math.min(voiceServers.onTick(), brokers.onTick());
-        return Math.min(Math.min(audioNs, rollCall.onTick()), Math.min(voter.onTick(), mesh.onTick()));
+        return Math.min(Math.min(audioNs, rollCall.onTick()), Math.min(teller.onTick(), mesh.onTick()));
     }
 
     @Override

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * until a deadline that this broker promises to the registry, and the successor starts at the time that the notice gives.
  *
  * <p>A restart forgets a promise. So only a broker that had a lease when the notice came lets a holder talk on: no
- * promise is asked for until every new lease carries the notice.
+ * promise is asked for until every new lease carries the notice. For any other, the registry gives notice again.
  */
 final class Airtime {
     private static final long NEVER = Long.MAX_VALUE;
@@ -37,6 +37,7 @@ final class Airtime {
     private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, Floor> heldFloors = new HashMap<>(); // so that a notice need not repeat who is leaving
     private long openAtNs = NEVER;
+    private long missedUpTo;
 
     /** The grant that a speaker has, or 0, and the catalog version in which that is the floor. */
     record Standing(long version, long grant) {}
@@ -49,6 +50,7 @@ final class Airtime {
         long opensAtNs = NEVER;
         long fence = NEVER;
         long deadlineNs = NEVER;
+        long silentEverywhereAtNs = NEVER;
         long promisedNs;
         long offeredNs;
         long promisedTo;
@@ -133,6 +135,19 @@ final class Airtime {
         return latestNs;
     }
 
+    void onCountdown(FenceMessage.Countdown countdown) {
+        for (Turn turn : turnsOf(countdown.room())) {
+            if (turn.fence == countdown.version()) {
+                turn.silentEverywhereAtNs = Math.min(turn.silentEverywhereAtNs, env.nowNs() + countdown.leftNs());
+            }
+        }
+    }
+
+    /** See {@link FenceMessage.Ack}. */
+    long missedUpTo() {
+        return lease.isHeld(env.nowNs()) ? missedUpTo : 0;
+    }
+
     /** Whether a speaker has gone on sending since being given a deadline. */
     boolean isTalkingOn(long room) {
         long recentNs = env.nowNs() - Timing.MAX_AGE_NS;
@@ -162,6 +177,7 @@ final class Airtime {
             case null -> {
                 byRoom.clear(); // the entries that were skipped may have ended any of them
                 heldFloors.clear();
+                missedUpTo = catalog.version();
                 catalog.rooms().values().forEach(this::onRoom);
             }
             case Room room -> onRoom(room);
@@ -194,6 +210,7 @@ final class Airtime {
 
     private void onNotice(Room room, @Nullable Floor held) {
         if (!lease.isHeld(env.nowNs())) {
+            missedUpTo = catalog.version();
             byRoom.remove(room.id());
             return;
         }
@@ -209,7 +226,10 @@ final class Airtime {
         long grant = room.floor().grant();
         if (room.notice().isScheduled() && turnsOf(room.id()).stream().noneMatch(turn -> turn.grant == grant)) {
             Turn turn = new Turn(room.floor().speaker(), grant);
-            turn.opensAtNs = env.nowNs() + room.notice().opensAfterNs();
+            turn.opensAtNs = turnsOf(room.id()).stream()
+                    .filter(last -> last.fence == room.notice().fence())
+                    .mapToLong(last -> last.silentEverywhereAtNs)
+                    .reduce(env.nowNs() + room.notice().opensAfterNs(), Math::min);
             openAtNs = Math.min(openAtNs, turn.opensAtNs);
             List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(1));
             turns.removeIf(old -> !old.open || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);

@@ -126,6 +126,9 @@ public final class Broker implements Machine {
     private void onFence(Link from, Reader in) {
         switch (FenceMessage.read(in)) {
             case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
+            case FenceMessage.Countdown countdown when from.role() == Role.REGISTRY -> airtime.onCountdown(countdown);
+            case FenceMessage.Vote vote when from.role() == Role.BRIDGE -> lease.onVote(from, vote);
+            case FenceMessage.LeaseRequest(long nonce) when from.role() == Role.BRIDGE -> lease.vouch(from, nonce);
             case FenceMessage.Query query
             when from.role() == Role.REGISTRY -> {
                 mesh.feed().onClaim(from, query.version());

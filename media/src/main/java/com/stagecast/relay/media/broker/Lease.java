@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -15,7 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * A broker's permission to forward. It comes from the registry or from a majority of the lane's voting bridges, runs
+ * A broker's permission to forward. It comes from the registry or from a majority of the lane's {@link Electorate}, runs
  * from the moment of asking, and starts only once this broker's catalog has every fence that its grantors knew of.
  */
 final class Lease {
@@ -28,7 +30,7 @@ final class Lease {
     private final Mesh mesh;
     private final Lane lane;
     private final Grantor registry = new Grantor();
-    private final Map<String, Grantor> bridges = new HashMap<>();
+    private final Map<String, Grantor> byVoter = new HashMap<>();
     private final Writer out = new Writer();
     private long untilNs;
     private long askAtNs;
@@ -63,12 +65,32 @@ final class Lease {
     }
 
     void onGrant(Link from, FenceMessage.LeaseGrant grant) {
+        take(from, from.node(), grant);
+    }
+
+    void onVote(Link bridge, FenceMessage.Vote vote) {
+        Cell cell = mesh.catalog().cell(bridge.cell());
+        if (cell != null && cell.seconds(lane).contains(vote.second())) {
+            take(bridge, Electorate.second(vote.second()), new FenceMessage.LeaseGrant(vote.nonce(), vote.version()));
+        }
+    }
+
+    /**
+     * Tells a voter that has restarted how far it must catch up: under a lease, this catalog has every fence that the lane's
+     * voters had blocked before it. Not under a lone voter's, whom the barrier may have passed over.
+     */
+    void vouch(Link bridge, long nonce) {
+        if (isHeld(env.nowNs()) && Electorate.of(mesh.catalog(), lane).size() > 1) {
+            bridge.send(new FenceMessage.LeaseGrant(nonce, mesh.catalog().version()).write(out));
+        }
+    }
+
+    private void take(Link from, String voter, FenceMessage.LeaseGrant grant) {
         if (grant.nonce() > env.nowNs() || from.role() == Role.BROKER) {
             env.counters().dropped("bad_lease").increment();
             return;
         }
-        Grantor grantor =
-                from.role() == Role.REGISTRY ? registry : bridges.computeIfAbsent(from.node(), _ -> new Grantor());
+        Grantor grantor = from.role() == Role.REGISTRY ? registry : byVoter.computeIfAbsent(voter, _ -> new Grantor());
         if (grantor.waiting.size() == MAX_WAITING_GRANTS) {
             grantor.waiting.remove();
         }
@@ -95,10 +117,10 @@ final class Lease {
 
     private void reckon() {
         reckonedVersion = mesh.catalog().version();
-        List<String> voters = mesh.catalog().voters(lane);
+        List<String> voters = Electorate.of(mesh.catalog(), lane);
         long[] votes = voters.stream()
                 .mapToLong(
-                        voter -> bridges.containsKey(voter) ? bridges.get(voter).untilNs(reckonedVersion) : 0)
+                        voter -> byVoter.containsKey(voter) ? byVoter.get(voter).untilNs(reckonedVersion) : 0)
                 .sorted()
                 .toArray();
         long byCells = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];

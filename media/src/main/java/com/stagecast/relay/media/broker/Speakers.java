@@ -312,7 +312,8 @@ final class Speakers implements Guests {
                 mayRest(connection),
                 room.id(),
                 lease.isHeld(env.nowNs()) && microphone.isKeptOut(connection, env.nowNs()),
-                microphone.newestMediaUs());
+                microphone.newestMediaUs(),
+                lease.isHeld(env.nowNs()));
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status.askedNs());
     }

@@ -82,7 +82,7 @@ final class Witness {
                 ? lastCaptureByRoom.values().longStream().max().orElse(0)
                 : lastCaptureByRoom.get(query.room());
         long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
-        asker.send(new FenceMessage.Ack(query.room(), query.version(), quietNs).write(out));
+        asker.send(new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo()).write(out));
     }
 
     /** The first deadline is the earliest that can be kept: when the frames that are already out expire. */

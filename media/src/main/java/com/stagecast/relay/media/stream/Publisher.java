@@ -30,6 +30,9 @@ public final class Publisher {
     private static final long SWEEP_INTERVAL_NS = 250 * Timing.MS;
     private static final long PULSE_INTERVAL_NS = 100 * Timing.MS;
 
+    /** A frame that has used up more than half of its life before a hop says nothing against that hop by arriving too old. */
+    private static final long OWED_UP_TO_NS = Timing.MAX_AGE_NS / 2;
+
     /** With more rooms than this, frames wait a moment for company. With fewer, there would seldom be any. */
     private static final int MANY_ROOMS = 32;
 
@@ -145,6 +148,7 @@ public final class Publisher {
             return;
         }
         long now = env.nowNs();
+        int owed = now - frame.captureNs() < OWED_UP_TO_NS ? 1 : 0;
         frame.write(out.clear().varint(room));
         for (int i = 0; i < leases.size(); i++) {
             Outlet outlet = leases.get(i).outlet;
@@ -152,7 +156,7 @@ public final class Publisher {
                 flush(outlet, now);
             }
             outlet.frames.raw(out.array(), 0, out.length());
-            outlet.framesSincePulse++;
+            outlet.framesSincePulse += owed;
             if (!outlet.waiting) {
                 outlet.waiting = true;
                 unsent.add(outlet);

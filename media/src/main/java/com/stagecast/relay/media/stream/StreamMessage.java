@@ -10,7 +10,7 @@ enum StreamMessage {
     SUBSCRIBE,
     /** Downstream: a room id and a frame, for any mix of rooms. */
     FRAMES,
-    /** Downstream: how many frames were sent since the last pulse, then the slots whose audio would get through. */
+    /** Downstream: how many frames were sent in good time since the last pulse, then the slots whose audio would get through. */
     PULSE,
     /** Downstream: ids of rooms whose floor holder is connected to the broker. */
     ROLL_CALL,

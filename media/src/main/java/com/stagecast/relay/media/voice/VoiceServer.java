@@ -7,6 +7,7 @@ import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
+import com.stagecast.relay.media.vote.Second;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -32,6 +33,7 @@ public final class VoiceServer implements Machine {
     private final RemoteListeners remote;
     private final LocalListeners local;
     private final Egress egress;
+    private final Second second;
     private long stepAtNs;
 
     public VoiceServer(NodeContext context) {
@@ -55,6 +57,7 @@ public final class VoiceServer implements Machine {
         remote = new RemoteListeners(context, mesh.catalog(), admission, seats, pace, roster.standbys(), door);
         local = new LocalListeners(env, admission, seats);
         egress = new Egress(env.counters(), audiences, roster.peers(), mesh.catalog());
+        second = new Second(env, mesh, context.self());
         mesh.serve(remote);
         mesh.feed().watch(seats::onChange);
     }
@@ -110,6 +113,7 @@ public final class VoiceServer implements Machine {
         }
         absences.onTick(nowNs);
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
+        dueNs = Math.min(dueNs, second.onTick());
         boolean hasMore = fanOut.sendSlice(seats.count(Seat.State.SEATED));
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
         return hasMore ? nowNs : seats.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);

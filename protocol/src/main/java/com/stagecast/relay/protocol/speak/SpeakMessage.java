@@ -126,6 +126,7 @@ public enum SpeakMessage {
      * @param room the id of the room that it is about: of two rooms of one name, the lower has ended
      * @param keptOut whether this source must wait for another, which this broker hears and can pass on
      * @param highestMediaUs where the frame with the {@code highest} sequence starts, by which a twin knows it
+     * @param leased whether the broker may forward. One that may not can have been replaced, and not know it
      */
     public record Status(
             long askedNs,
@@ -139,7 +140,8 @@ public enum SpeakMessage {
             boolean mayRest,
             long room,
             boolean keptOut,
-            long highestMediaUs) {
+            long highestMediaUs,
+            boolean leased) {
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -152,7 +154,8 @@ public enum SpeakMessage {
                     .bool(mayRest)
                     .varint(room)
                     .bool(keptOut)
-                    .varint(highestMediaUs);
+                    .varint(highestMediaUs)
+                    .bool(leased);
         }
 
         public static Status read(Reader in) {
@@ -168,7 +171,8 @@ public enum SpeakMessage {
                     in.bool(),
                     in.varint(),
                     in.bool(),
-                    in.varint());
+                    in.varint(),
+                    in.bool());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

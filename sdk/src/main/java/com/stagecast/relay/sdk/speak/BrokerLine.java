@@ -32,6 +32,7 @@ final class BrokerLine {
     private long upUntilNs;
     private long pingedNs;
     private boolean answered;
+    private boolean leased;
     private boolean mayRest;
     private boolean rests;
     private long dialAtNs;
@@ -66,6 +67,11 @@ final class BrokerLine {
         return session != null && env.nowNs() < upUntilNs;
     }
 
+    /** Whether its broker is in touch with the cluster, and so would know of its own replacement. */
+    boolean isCurrent() {
+        return isUp() && leased;
+    }
+
     /** For each regular turn to ping. A quiet speaker that the broker lets rest skips most of them. */
     void ping(Writer out, long base, boolean idle, boolean defers, boolean quiet) {
         long nowNs = env.nowNs();
@@ -80,6 +86,7 @@ final class BrokerLine {
 
     void onStatus(SpeakMessage.Status status) {
         answered = true;
+        leased = status.leased();
         mayRest = status.mayRest();
     }
 

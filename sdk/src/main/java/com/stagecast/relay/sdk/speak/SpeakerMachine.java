@@ -215,7 +215,8 @@ public final class SpeakerMachine implements Machine {
         }
         long next = Math.min(pingAtNs, tailsLeft > 0 ? tailAtNs : Long.MAX_VALUE);
         next = yields && !idle ? Math.min(next, offeredNs + IDLE_AFTER_NS + 1) : next;
-        next = Math.min(next, search.onTick(connected == 0));
+        next = Math.min(
+                next, search.onTick(!lines.get(0).isCurrent() && !lines.get(1).isCurrent()));
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
     }
 
@@ -289,9 +290,11 @@ public final class SpeakerMachine implements Machine {
             pingAtNs = 0; // the other broker must hear of it
         }
         if (status.version() >= version) {
+            if (status.leased() || status.version() > version) { // or it would undo what a door has said
+                pointAt(status.brokerA(), status.brokerB());
+            }
             version = status.version();
             grant = status.grant();
-            pointAt(status.brokerA(), status.brokerB());
         }
         if (grant() != toldGrant) {
             toldGrant = grant();

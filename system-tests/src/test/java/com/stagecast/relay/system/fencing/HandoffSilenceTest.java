@@ -10,6 +10,8 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,50 @@ class HandoffSilenceTest {
         assertThat(stage.turns(FAR)).containsExactly("ann", "bob", "cat");
         assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS);
         assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    /**
+     * As when they share a host. Between the brokers' promises and the commit of the wait, only a leader can let the holder
+     * talk on past the deadline. A simulated election takes up to 0.9 s, which is longer than a real one.
+     */
+    @Test
+    void lastsOnlyFromTheDeadlineToTheElectionWhenTheLeaderIsLostWithABroker() {
+        for (long atNs = 0; atNs < 20 * MS; atNs += MS) {
+            Stage stage = new Stage(3, atNs);
+            stage.delay("broker-a1", 3 * MS);
+            stage.begin(new Write.GrantFloor(ROOM, "bob"));
+            stage.world.runFor(atNs);
+
+            List.of(stage.leader(), "broker-a1").forEach(stage::kill);
+            long lostNs = stage.world.nowNs();
+            stage.world.runUntil(() -> stage.leaders().findAny().isPresent(), 2 * SECOND);
+            long leaderlessNs = stage.world.nowNs() - lostNs;
+            stage.grant("bob");
+            stage.world.runFor(SECOND);
+
+            String when = "lost %d ms after the call".formatted(atNs / MS);
+            assertThat(stage.fencedFrames()).as(when).isEmpty();
+            assertThat(stage.turns(FAR)).as(when).containsExactly("ann", "bob");
+            assertThat(stage.longestGapNs("cell-1")).as(when).isLessThan(Math.max(GOAL_NS, leaderlessNs - 300 * MS));
+        }
+    }
+
+    @Test
+    @KnownIssue("with no leader after the promises")
+    void staysUnder500MsWhenTheRegistryIsLostAfterThePromises() {
+        for (long atNs = 0; atNs < 20 * MS; atNs += MS) {
+            Stage stage = new Stage(3, 1);
+            stage.delay("broker-a1", 3 * MS);
+            stage.begin(new Write.GrantFloor(ROOM, "bob"));
+            stage.world.runFor(atNs);
+
+            stage.killRegistry();
+            stage.world.runFor(2 * SECOND);
+
+            assertThat(stage.longestGapNs("cell-1"))
+                    .as("with no leader after the promises")
+                    .isLessThan(500 * MS);
+        }
     }
 
     /** Closely while the messages fly, and then through the wait for the deadline. */

@@ -54,7 +54,8 @@ class LyingCellTest {
                     afterNs,
                     () -> process.post(() -> {
                         for (String bridge : new String[] {"cell-1-bridge-a1", "cell-1-bridge-b1"}) {
-                            Writer lie = new FenceMessage.Progress(bridge, Long.MAX_VALUE).write(new Writer());
+                            Writer lie = new FenceMessage.Progress(bridge, Long.MAX_VALUE, Long.MAX_VALUE / 8000)
+                                    .write(new Writer());
                             liar.links(Role.REGISTRY).forEach(member -> member.send(lie));
                         }
                     }));

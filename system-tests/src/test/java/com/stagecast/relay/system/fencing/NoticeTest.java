@@ -13,6 +13,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
@@ -128,6 +129,47 @@ class NoticeTest {
         assertThat(stage.cluster.node("broker-a1").counter("leased")).isOne();
         assertThat(stage.cluster.node("broker-a1").counter("dropped_total:fenced"))
                 .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void givesTheHolderTheLaneOfABrokerThatCameDuringAPendingGrant(boolean restarted) {
+        stage.harm(restarted ? Harm.between("registry", "cell") : Harm.between("registry", "broker-b"));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(20 * MS);
+
+        if (restarted) {
+            stage.restart("broker-a1");
+        } else {
+            stage.cluster.ok(new Write.RemoveNode("broker-a1"));
+            stage.world.runUntil(() -> stage.slot(Lane.A).broker().equals("broker-a2"), 3 * SECOND);
+            stage.harm(Harm.between("registry", "cell"));
+        }
+        stage.world.runFor(2 * SECOND);
+        stage.kill("broker-b1");
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(200 * MS);
+        stage.harm(Harm.NONE);
+        stage.world.runFor(5 * SECOND);
+        assertThat(stage.turns(FAR)).containsExactly("ann", "bob");
+    }
+
+    @Test
+    void bringsNoRemovedHolderBackByGivingNoticeAgain() {
+        stage.harm(Harm.between("registry", "cell"));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(20 * MS);
+        stage.deafen("ann");
+        stage.begin(new Write.RemoveParticipant(ROOM, "ann"));
+        stage.world.runFor(20 * MS);
+        long version = stage.catalog().version();
+
+        stage.kill(stage.leader());
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.catalog().version()).isEqualTo(version);
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
     }
 
     @Test

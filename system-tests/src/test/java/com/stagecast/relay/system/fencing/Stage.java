@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.token.Claims;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One room in a simulated cluster, with a network that a test can cut anywhere and a record of every frame played.
@@ -88,7 +90,12 @@ final class Stage {
     }
 
     Stage(int cells, long seed, RoomInfo.Handoff handoff) {
-        cluster = SimCluster.start(Scale.of(cells, 2, 100), seed);
+        this(Scale.of(cells, 2, 100), seed, handoff);
+    }
+
+    Stage(Scale scale, long seed, RoomInfo.Handoff handoff) {
+        int cells = scale.cells();
+        cluster = SimCluster.start(scale, seed);
         world = cluster.world();
         nodes().forEach(node -> nodeNames.put(node.addressOf(node.roles().getFirst()), node.name()));
         world.setNetwork((from, to, datagram, arriveAfterNs) -> {
@@ -201,19 +208,36 @@ final class Stage {
         cluster.fleet().resume(cluster.node(node).node());
     }
 
+    void killRegistry() {
+        cluster.nodes(Role.REGISTRY).forEach(member -> kill(member.node().name()));
+    }
+
+    /** Adds a bridge to a cell, and starts it. */
+    void addBridge(String cell, Lane lane) {
+        Node bridge = cluster.layout().addBridge(cell, lane);
+        nodeNames.put(bridge.addressOf(Role.BRIDGE), bridge.name());
+        cluster.ok(new Write.PutNode(bridge));
+        start(bridge.name());
+    }
+
     String leader() {
+        return leaders().findFirst().orElseThrow();
+    }
+
+    Stream<String> leaders() {
         return cluster.nodes(Role.REGISTRY).stream()
                 .filter(SimNode::isRunning)
                 .filter(member -> member.machine(Registry.class).isLeader())
-                .findFirst()
-                .orElseThrow()
-                .node()
-                .name();
+                .map(member -> member.node().name());
     }
 
     /** The first slot of a lane, as the leader has it. */
     Slot slot(Lane lane) {
-        return cluster.node(leader()).machine(Registry.class).catalog().slot(lane.ordinal() + 1);
+        return catalog().slot(lane.ordinal() + 1);
+    }
+
+    Catalog catalog() {
+        return cluster.node(leader()).machine(Registry.class).catalog();
     }
 
     /** Starts a write without waiting for it. Its answer is added to the list. */

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
@@ -13,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What each write does to nodes and cells, and with them to the lanes' voters. */
 final class ClusterRules {
@@ -65,10 +67,7 @@ final class ClusterRules {
         if (old == null && catalog.cells().size() >= MAX_CELLS) {
             throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_CELLS + " cells already");
         }
-        feed.publish(
-                old == null
-                        ? new Cell(name, weight, 0, "", "")
-                        : new Cell(name, weight, old.drainByMs(), old.voterA(), old.voterB()));
+        feed.publish(old == null ? new Cell(name, weight, 0, "", "") : old.with(weight, old.drainByMs()));
     }
 
     void removeCell(String name, long atMs) {
@@ -107,7 +106,7 @@ final class ClusterRules {
             feed.publish(withDrain(requireNode(name), byMs));
         } else {
             Cell cell = requireCell(name);
-            feed.publish(new Cell(name, cell.weight(), byMs, cell.voterA(), cell.voterB()));
+            feed.publish(cell.with(cell.weight(), byMs));
         }
     }
 
@@ -116,6 +115,13 @@ final class ClusterRules {
         Cell cell = bridge == null ? null : catalog.cell(bridge.cell());
         if (bridge != null && cell != null && bridge.has(Role.BRIDGE) && !isChanging(bridge.lane())) {
             publishVoters(withVoter(cell, bridge.lane(), name));
+        }
+    }
+
+    void appoint(String name, Lane lane, List<String> seconds) {
+        Cell cell = catalog.cell(name);
+        if (cell != null && !cell.seconds(lane).equals(seconds) && !isChanging(lane)) {
+            publishVoters(cell.with(lane, cell.voter(lane), seconds));
         }
     }
 
@@ -134,13 +140,13 @@ final class ClusterRules {
 
     /** Publishes a cell whose voters may differ, and keeps the former ones for the barrier to block as well. */
     private void publishVoters(Cell cell) {
-        Cell old = requireCell(cell.name());
-        for (Lane lane : Lane.values()) {
-            if (!old.voter(lane).equals(cell.voter(lane))) {
-                formerVoters.add(new FormerVoters(lane, catalog.voters(lane), catalog.version() + 1));
-            }
-        }
+        List<FormerVoters> before = Stream.of(Lane.values())
+                .map(lane -> new FormerVoters(lane, Electorate.of(catalog, lane), catalog.version() + 1))
+                .toList();
         feed.publish(cell);
+        before.stream()
+                .filter(former -> !former.voters().equals(Electorate.of(catalog, former.lane())))
+                .forEach(formerVoters::add);
     }
 
     /** Those who remain must be able to confirm the change, since a bridge that is removed may never be heard again. */
@@ -183,12 +189,7 @@ final class ClusterRules {
     }
 
     private static Cell withVoter(Cell cell, Lane lane, String voter) {
-        return new Cell(
-                cell.name(),
-                cell.weight(),
-                cell.drainByMs(),
-                lane == Lane.A ? voter : cell.voterA(),
-                lane == Lane.B ? voter : cell.voterB());
+        return cell.with(lane, voter, cell.seconds(lane));
     }
 
     private static Node withDrain(Node node, long byMs) {

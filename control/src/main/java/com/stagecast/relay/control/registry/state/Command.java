@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -34,6 +35,9 @@ public sealed interface Command {
     /** The brokers have promised that the voice which this notice ends is silent within the given time. */
     record Schedule(long fence, long afterNs) implements Command {}
 
+    /** Gives a notice that is not scheduled again, to the holder of this floor. */
+    record Renew(long fence, Floor leaver) implements Command {}
+
     /** A call that is answered with this message and not applied, since some node lacks the memory for it. */
     record Refuse(Call call, String message) implements Command {}
 
@@ -49,6 +53,9 @@ public sealed interface Command {
 
     /** Makes a bridge its cell's voter in its lane. */
     record Enlist(String bridge) implements Command {}
+
+    /** Names the voice servers that vote beside a cell's bridge. */
+    record Appoint(String cell, Lane lane, List<String> seconds) implements Command {}
 
     /** No broker can get a lease any more from the voters that were replaced at this version. */
     record Retire(Lane lane, long version) implements Command {}
@@ -103,6 +110,8 @@ public sealed interface Command {
             }
             case Announce(Call call) -> write(out.u8(20), call);
             case Schedule(long fence, long afterNs) -> out.u8(21).varint(fence).varint(afterNs);
+            case Renew(long fence, Floor leaver) ->
+                out.u8(71).varint(fence).varint(leaver.grant()).text(leaver.speaker());
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
                 speaker.write(out.u8(50)).bool(connected).varint(atMs);
@@ -111,6 +120,8 @@ public sealed interface Command {
             case Fill(int slot, long epoch, String broker) ->
                 out.u8(6).varint(slot).varint(epoch).text(broker);
             case Enlist(String bridge) -> out.u8(7).text(bridge);
+            case Appoint(String cell, Lane lane, List<String> seconds) ->
+                out.u8(70).text(cell).choice(lane).list(seconds, Writer::text);
             case Retire(Lane lane, long version) -> out.u8(8).choice(lane).varint(version);
             case Reinstate(RemovedParticipant removed) -> Entry.write(out.u8(40), removed);
             case CarryOver(String room, RemovedParticipant removed) ->
@@ -140,6 +151,8 @@ public sealed interface Command {
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
+            case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
+            case 71 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false));
             default -> throw new MalformedException("unknown registry command");
         };
     }

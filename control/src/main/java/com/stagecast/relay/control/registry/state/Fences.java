@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class Fences {
     private final Map<Long, Fence> byVersion = new LinkedHashMap<>();
     private final Map<String, List<Fence>> byRoom = new HashMap<>();
+
+    /** No snapshot has these, so only a member that applied a notice can give it again. */
+    private final Map<Long, Leaver> leavers = new HashMap<>();
+
+    /** Whom a notice ends, and the fence that they were themselves waiting for, if any. */
+    private record Leaver(Floor floor, long behind) {}
 
     public Collection<Fence> all() {
         return Collections.unmodifiableCollection(byVersion.values());
@@ -45,6 +52,17 @@ public final class Fences {
     /** Whether an earlier room of the same name may still be heard. */
     public boolean followsNamesake(Fence fence) {
         return namesakesOf(fence).anyMatch(other -> other.roomId() < fence.roomId());
+    }
+
+    /** The floor that a notice ends, if this member knows it and nobody before its speaker can be heard any more. */
+    public @Nullable Floor leaverOf(Fence notice) {
+        Leaver leaver = leavers.get(notice.version());
+        return leaver == null || at(leaver.behind()) != null ? null : leaver.floor();
+    }
+
+    void setLeaver(long notice, Room before) {
+        Floor floor = new Floor(before.floor().grant(), before.floor().speaker(), false);
+        leavers.put(notice, new Leaver(floor, before.notice().fence()));
     }
 
     void add(Fence fence) {
@@ -75,6 +93,7 @@ public final class Fences {
 
     private void remove(Fence fence) {
         byVersion.remove(fence.version());
+        leavers.remove(fence.version());
         byRoom.computeIfPresent(fence.room(), (_, fences) -> {
             fences.remove(fence);
             return fences.isEmpty() ? null : fences;
@@ -96,6 +115,7 @@ public final class Fences {
     void restore(Reader in) {
         byVersion.clear();
         byRoom.clear();
+        leavers.clear();
         in.list(Fence::read).forEach(this::add);
     }
 }

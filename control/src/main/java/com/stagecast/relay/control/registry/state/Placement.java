@@ -9,20 +9,33 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the broker slots of new rooms. */
 public final class Placement {
+    private static final Int2IntOpenHashMap NO_ROOMS = new Int2IntOpenHashMap();
+
     private final Catalog catalog;
-    private final Int2IntOpenHashMap roomsBySlot = new Int2IntOpenHashMap();
+
+    /** For each slot, its rooms by their slot in the other lane. */
+    private final Map<Integer, Int2IntOpenHashMap> roomsBySlots = new HashMap<>();
 
     Placement(Catalog catalog) {
         this.catalog = catalog;
     }
 
     public int rooms(Slot slot) {
-        return roomsBySlot.get(slot.id());
+        return byTwin(slot).values().intStream().sum();
+    }
+
+    /** The slots of the other lane that a slot's rooms use. */
+    public List<Slot> twins(Slot slot) {
+        Int2IntOpenHashMap rooms = byTwin(slot);
+        return catalog.slots().stream().filter(twin -> rooms.get(twin.id()) > 0).toList();
     }
 
     /** Prefers, in this order: a slot that is held, not on the other lane's machine, in the region, and little used. */
@@ -40,13 +53,21 @@ public final class Placement {
     }
 
     void count(Room room, int change) {
-        roomsBySlot.addTo(room.slotA(), change);
-        roomsBySlot.addTo(room.slotB(), change);
+        roomsBySlots
+                .computeIfAbsent(room.slotA(), _ -> new Int2IntOpenHashMap())
+                .addTo(room.slotB(), change);
+        roomsBySlots
+                .computeIfAbsent(room.slotB(), _ -> new Int2IntOpenHashMap())
+                .addTo(room.slotA(), change);
     }
 
     void recount() {
-        roomsBySlot.clear();
+        roomsBySlots.clear();
         catalog.rooms().values().forEach(room -> count(room, 1));
+    }
+
+    private Int2IntOpenHashMap byTwin(Slot slot) {
+        return roomsBySlots.getOrDefault(slot.id(), NO_ROOMS);
     }
 
     private Comparator<Slot> prefer(Predicate<Node> brokers) {

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -231,6 +232,7 @@ public final class RegistryState implements ReplicatedState {
                         recentWrites.once(call, () -> new Result.Refused(Problem.LIMIT_REACHED, message)));
             case Command.Announce(Command.Call call) -> answer(call, true);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
+            case Command.Renew(long fence, Floor leaver) -> rooms.renew(fence, leaver);
             case Command.Seed(List<Entry> entries) -> {
                 if (catalog.version() == 0) {
                     feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster
@@ -242,6 +244,7 @@ public final class RegistryState implements ReplicatedState {
             case Command.Depose(int slot, long epoch) -> slots.depose(slot, epoch);
             case Command.Fill(int slot, long epoch, String broker) -> slots.fill(slot, epoch, broker);
             case Command.Enlist(String bridge) -> cluster.enlist(bridge);
+            case Command.Appoint(String cell, Lane lane, List<String> seconds) -> cluster.appoint(cell, lane, seconds);
             case Command.Retire(Lane lane, long version) ->
                 formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
             case Command.Reinstate(RemovedParticipant removed) -> rooms.reinstate(removed);

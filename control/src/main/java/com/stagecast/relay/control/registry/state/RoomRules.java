@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What each write does to a room. A rule refuses before it publishes anything. */
 final class RoomRules {
@@ -130,11 +131,28 @@ final class RoomRules {
         }
     }
 
+    /** With no time to wait, the notice has passed. */
     void schedule(long version, long afterNs) {
         Fence fence = fences.at(version);
-        Room room = fence == null ? null : catalog.room(fence.roomId());
-        if (room != null && room.notice().equals(new Notice(version, 0))) {
+        Room room = underOpenNotice(version);
+        if (fence == null || room == null) {
+            return;
+        }
+        if (afterNs > 0) {
             feed.publish(room.with(new Notice(version, afterNs)));
+        } else {
+            fences.pass(fence);
+            pass(fence);
+        }
+    }
+
+    /** Takes a notice back and gives it again, which voids every promise that was made for it. */
+    void renew(long version, Floor leaver) {
+        Room room = underOpenNotice(version);
+        if (room != null && catalog.removedParticipant(room.id(), leaver.speaker()) == null) {
+            Room before = room.with(leaver);
+            feed.publish(before);
+            feed.publish(room.with(newNotice(before)));
         }
     }
 
@@ -170,12 +188,23 @@ final class RoomRules {
     private Room giveNotice(Room old, String speaker, long atMs) {
         Notice notice = old.notice();
         if (!notice.isGiven() || notice.isScheduled()) {
-            fence(old);
-            notice = new Notice(nextVersion(), 0);
+            notice = newNotice(old);
         }
         Room room = old.with(new Floor(nextVersion(), speaker, true)).with(notice);
         feed.publish(room);
         return announce(Event.Type.FLOOR_GRANTED, room, speaker, atMs);
+    }
+
+    private Notice newNotice(Room before) {
+        fence(before);
+        fences.setLeaver(nextVersion(), before);
+        return new Notice(nextVersion(), 0);
+    }
+
+    private @Nullable Room underOpenNotice(long version) {
+        Fence fence = fences.at(version);
+        Room room = fence == null ? null : catalog.room(fence.roomId());
+        return room != null && room.notice().equals(new Notice(version, 0)) ? room : null;
     }
 
     private Room grant(Room old, String speaker, boolean pending, long atMs) {

@@ -1,0 +1,23 @@
+# In a cluster of one cell, losing one host froze the floor
+
+**Found by** a reading of the design. It was a documented limit, and a model-run test showed it on real processes.
+
+**How it showed.** With a lane's broker and bridge both dead, a grant stayed pending for good. One host often has both.
+
+**Cause.** The bridge was the lane's only voter, so the two could have been carrying on together behind a cut. No wait could rule that out.
+
+**Fix.** The leader gives a lone bridge two seconds, voice servers on two other machines. The three vote as three cells do. The bridge
+passes requests and votes between the brokers and its seconds.
+
+**Rejected, and not built.** The other lane's bridge as a voter has no link to this lane's brokers. Taking an operator's removal as
+proof of death would let a host that is only cut off play a fenced speaker.
+
+**Still open.** A cell on one or two machines has no seconds. With two, the survivor cannot tell a dead peer from a cut, so either its
+audio or the hand-off must wait for the other, and we keep the audio.
+
+**Cost.** A new log command and a longer catalog entry for the cell, which older builds cannot read. A hand-off in one cell waits for a
+voice server's catalog, up to 10 ms more. With the registry down, a lane needs two of its three voters, where it needed its bridge. With two of
+them down, hand-offs wait. Not measured on real servers.
+
+**Tests.** `VotersTest.handsOffInOneCellThatHasLostAHostWithALanesBrokerAndBridge`, `endsTheLeaseOfSuchAHostWhenItIsOnlyCutOff`, and
+for what is open `handsOffInOneCellOfTwoMachinesThatHasLostALanesBrokerAndBridge`.

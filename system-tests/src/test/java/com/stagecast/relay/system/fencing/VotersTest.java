@@ -1,0 +1,176 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.fencing.Stage.FAR;
+import static com.stagecast.relay.system.fencing.Stage.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voters that are removed, lost or restarted hold up neither the floor nor a lane. */
+class VotersTest {
+    @Test
+    void refusesARemovalThatThoseWhoStayCouldNotConfirm() {
+        Stage stage = new Stage(3, 1);
+        stage.kill("cell-3-bridge-a1");
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.cluster.call(new Write.RemoveCell("cell-2")))
+                .isInstanceOfSatisfying(
+                        Answer.Failed.class,
+                        failed -> assertThat(failed.message()).contains("cell-3-bridge-a1"));
+
+        stage.cluster.ok(new Write.RemoveNode("cell-3-bridge-a1"));
+        stage.world.runFor(SECOND);
+        stage.cluster.ok(new Write.RemoveCell("cell-2"));
+        assertThat(stage.grant("bob")).isLessThan(500 * MS);
+    }
+
+    @Test
+    void takesARemovedBridgesWordWhenAnotherHasOnlyJustDied() {
+        Stage stage = new Stage(3, 1);
+        stage.kill("cell-3-bridge-a1");
+
+        stage.cluster.ok(new Write.RemoveCell("cell-2"));
+
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
+    }
+
+    /** With one machine for voice servers, the bridge has no seconds. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void movesTheOnlyCellsVoteToItsOtherBridge(int voiceServers) {
+        Stage stage = oneCell(voiceServers);
+        stage.addBridge("cell-1", Lane.A);
+        stage.kill("cell-1-bridge-a1");
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(stage.cluster.ok(new Read.GetCluster()).cells().getFirst().voters())
+                .contains("cell-1-bridge-a2");
+        stage.kill("broker-a1");
+        assertThat(stage.grant("bob")).isLessThan(3 * SECOND);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void handsOffInOneCellThatHasLostAHostWithALanesBrokerAndBridge(int host) {
+        Stage stage = oneCell(3);
+        String lane = host == 1 ? "a1" : "b1";
+        List.of("broker-" + lane, "cell-1-bridge-" + lane, "cell-1-voice-" + host, "cell-1-directory-" + host)
+                .forEach(stage::kill);
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
+        stage.world.runFor(SECOND);
+        assertThat(stage.turns(FAR)).containsExactly("ann", "bob");
+    }
+
+    @Test
+    void endsTheLeaseOfSuchAHostWhenItIsOnlyCutOff() {
+        Stage stage = oneCell(3);
+        stage.isolate("broker-a1", "cell-1-bridge-a1", "cell-1-voice-1", "ann");
+
+        stage.grant("bob");
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+    }
+
+    @Test
+    void givesThatHostNoVoteFromASecondThatRestartedAndForgot() {
+        Stage stage = oneCell(3);
+        stage.isolate("broker-a1", "cell-1-bridge-a1", "ann");
+        stage.grant("bob");
+
+        stage.isolate("broker-a1", "cell-1-bridge-a1", "ann", "cell-1-voice-2");
+        stage.restart("cell-1-voice-2");
+        stage.world.runFor(8 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown(int cells) {
+        Stage stage = new Stage(Scale.of(cells, 3, 100), 1, RoomInfo.Handoff.BARRIER);
+        stage.killRegistry();
+
+        stage.cluster.layout().nodes().stream()
+                .map(node -> node.name())
+                .filter(name -> name.matches(cells == 1 ? ".*(broker|bridge|voice).*" : ".*(broker|bridge).*"))
+                .forEach(name -> {
+                    stage.restart(name);
+                    stage.world.runFor(5 * SECOND);
+                });
+
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(500 * MS);
+        assertThat(stage.admittedInASecond("broker-a1")).isPositive();
+        assertThat(stage.admittedInASecond("broker-b1")).isPositive();
+    }
+
+    @Test
+    void countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence() {
+        Stage stage = new Stage(3, 1);
+        String[] behind = {"cell-2", "cell-3", "broker-a1", "broker-b2", "ann"};
+        stage.isolate(behind);
+        stage.begin(new Write.RevokeFloor(ROOM));
+        stage.world.runFor(SECOND); // cell 1 has reported the fence
+        stage.isolate("cell-1", "cell-2", "cell-3", "broker-a1", "broker-b2", "ann");
+        stage.cluster.layout().nodes().stream()
+                .filter(node -> node.cell().equals("cell-1"))
+                .forEach(node -> stage.kill(node.name()));
+        stage.start("cell-1-bridge-a1");
+        stage.world.runFor(5 * SECOND);
+
+        stage.isolate("cell-1", "cell-2", "broker-a1", "broker-b2", "ann");
+        stage.harm(Harm.between("broker-b1", "cell-2"));
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isPositive();
+        assertThat(stage.cluster.ok(new Read.GetRoom(ROOM)).floor().pending()).isTrue();
+    }
+
+    @Test
+    @KnownIssue("the lane of the restarted bridge")
+    void carriesOnInTwoCellsWhenABridgeRestartsWithTheRegistryDown() {
+        Stage stage = new Stage(2, 1);
+        stage.killRegistry();
+
+        stage.restart("cell-1-bridge-a1");
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1"))
+                .as("the lane of the restarted bridge")
+                .isPositive();
+    }
+
+    @Test
+    @KnownIssue("a grant on two machines")
+    void handsOffInOneCellOfTwoMachinesThatHasLostALanesBrokerAndBridge() {
+        Stage stage = oneCell(2);
+        stage.kill("broker-a1");
+        stage.kill("cell-1-bridge-a1");
+        stage.world.runFor(15 * SECOND);
+
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob")))
+                .as("a grant on two machines")
+                .isInstanceOf(Answer.Ok.class);
+    }
+
+    /** The first voice server shares a machine with lane A's bridge, and the second with lane B's. */
+    private static Stage oneCell(int voiceServers) {
+        return new Stage(Scale.of(1, voiceServers, 100), 1, RoomInfo.Handoff.BARRIER);
+    }
+}
