@@ -6,7 +6,7 @@
 
 **Cause.** Each read `cluster.history` and wrote it anew.
 
-**Fix.** The key commands hold a lock on `.keys.lock`.
+**Fix.** The key commands hold a lock on the folder's `.lock`.
 
 **Cost.** None.
 

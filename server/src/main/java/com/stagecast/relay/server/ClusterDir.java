@@ -1,5 +1,8 @@
 package com.stagecast.relay.server;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.wire.Role;
@@ -11,9 +14,11 @@ import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.keys.Secrets;
 import com.stagecast.relay.server.keys.TokenKeyFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -52,7 +57,10 @@ public record ClusterDir(Path path) {
         ClusterFile file = read();
         Secrets secrets = secrets();
         if (!secrets.exist()) {
-            if (Files.exists(relayUrlFile())) {
+            // A host is sent its nodes' keys, but no URL.
+            if (Files.exists(relayUrlFile())
+                    || file.names().stream()
+                            .anyMatch(name -> Files.exists(keys(name).identityFile()))) {
                 throw new IllegalArgumentException(
                         "this cluster already has keys, but its secrets are not in " + secrets.folder());
             }
@@ -70,6 +78,18 @@ public record ClusterDir(Path path) {
         secrets.issue(file.nodes(), this::keys, renewTls);
         SafeFiles.writePublic(
                 relayUrlFile(), new RelayUrl(doors(file), secrets.clusterKey().publicKey()) + "\n");
+    }
+
+    /** Waits until no other process is changing the keys, or starting or stopping nodes. Close it to let the next go on. */
+    public Closeable lock() throws IOException {
+        FileChannel file = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);
+        try {
+            var _ = file.lock();
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
     }
 
     /** Records a change of the cluster's keys, and issues every node what follows from it. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.cli.cluster;
 
 import com.stagecast.relay.server.local.LocalCluster;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,7 +20,8 @@ public final class DownCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         int stopped;
-        try (LocalCluster nodes = LocalCluster.adopt(cluster.dir())) {
+        try (Closeable _ = cluster.dir().exists() ? cluster.dir().lock() : null;
+                LocalCluster nodes = LocalCluster.adopt(cluster.dir())) {
             stopped = nodes.running().size();
         }
         spec.commandLine()

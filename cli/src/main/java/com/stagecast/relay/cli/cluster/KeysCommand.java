@@ -1,8 +1,5 @@
 package com.stagecast.relay.cli.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.server.ClusterDir;
@@ -11,8 +8,8 @@ import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.TokenKeyFiles;
 import com.stagecast.relay.server.local.LocalCluster;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -37,7 +34,7 @@ public final class KeysCommand {
                     boolean renewTls)
             throws IOException {
         ClusterDir dir = cluster.dir();
-        try (FileChannel _ = alone(dir)) {
+        try (Closeable _ = alone(dir)) {
             dir.issueKeys(renewTls);
             dir.tokenKeys().check();
             InstallFiles.write(dir);
@@ -49,7 +46,7 @@ public final class KeysCommand {
     @Command(name = "rotate-token", description = "Mint with a new token key. The old ones stay trusted.")
     void rotateToken(@Mixin DirOption cluster) throws IOException {
         ClusterDir dir = cluster.dir();
-        try (FileChannel _ = alone(dir)) {
+        try (Closeable _ = alone(dir)) {
             dir.tokenKeys().rotate();
         }
         say("Copy " + dir.jwksFile() + " to every host, and then give your backend "
@@ -62,7 +59,7 @@ public final class KeysCommand {
     void retireTokens(@Mixin DirOption cluster) throws IOException {
         ClusterDir dir = cluster.dir();
         TokenKeyFiles.Retirement done;
-        try (FileChannel _ = alone(dir)) {
+        try (Closeable _ = alone(dir)) {
             done = dir.tokenKeys().retire();
         }
         say("Retired: " + (done.retired().isEmpty() ? "none" : String.join(", ", done.retired())) + ".");
@@ -87,7 +84,7 @@ public final class KeysCommand {
                     boolean force)
             throws IOException {
         ClusterDir dir = cluster.dir();
-        try (FileChannel _ = alone(dir)) {
+        try (Closeable _ = alone(dir)) {
             KeyHistory before = issuedHistory(dir);
             KeyHistory after = before.take(step);
             if (step != KeyHistory.Step.ADD && !force) {
@@ -111,24 +108,17 @@ public final class KeysCommand {
         if (!Files.exists(dir.keys(Names.node(node)).identityFile())) {
             throw new IllegalArgumentException("no keys were issued to a node named " + node);
         }
-        try (FileChannel _ = alone(dir)) {
+        try (Closeable _ = alone(dir)) {
             change(dir, issuedHistory(dir).revoke(node));
         }
         say(
                 "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
     }
 
-    /** Waits until no other command is changing the keys, since each reads files and then writes them anew. */
-    private static FileChannel alone(ClusterDir dir) throws IOException {
-        dir.read();
-        FileChannel file = FileChannel.open(dir.path().resolve(".keys.lock"), CREATE, WRITE);
-        try {
-            var _ = file.lock();
-            return file;
-        } catch (IOException e) {
-            file.close();
-            throw e;
-        }
+    /** Each command reads files and then writes them anew, so it must be the only one. */
+    private static Closeable alone(ClusterDir dir) throws IOException {
+        dir.read(); // which says so if there is no cluster
+        return dir.lock();
     }
 
     /** Issuing first finishes a step that was interrupted, and meets any mistake before the next is recorded. */

@@ -16,9 +16,11 @@ import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.server.local.LocalNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,14 @@ public final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterDir dir = cluster.dir();
+        Files.createDirectories(dir.path());
+        try (Closeable _ = dir.lock()) {
+            bringUp(dir);
+        }
+        return 0;
+    }
+
+    private void bringUp(ClusterDir dir) throws IOException {
         if (!dir.exists()) {
             ClusterDir.create(dir.path(), layOut());
         } else if (Stream.of("--cells", "--voice-servers", "--seats", "--port")
@@ -73,7 +83,6 @@ public final class UpCommand implements Callable<Integer> {
         if (!unlisted.isEmpty()) {
             printHowToAdd(dir, unlisted);
         }
-        return 0;
     }
 
     private ClusterFile layOut() throws IOException {

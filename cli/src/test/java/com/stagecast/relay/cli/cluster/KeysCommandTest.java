@@ -1,8 +1,6 @@
 package com.stagecast.relay.cli.cluster;
 
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.cli.Main;
@@ -13,9 +11,9 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.Jvm;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,8 +44,7 @@ class KeysCommandTest {
     @Test
     void waitsForAnotherCommandAndKeepsItsRevocation() throws Exception {
         Process second;
-        try (FileChannel first = FileChannel.open(folder.resolve(".keys.lock"), CREATE, WRITE)) {
-            var _ = first.lock();
+        try (Closeable _ = dir.lock()) {
             var read = dir.keyHistory();
             second = keys("revoke", "two");
             second.waitFor(4, TimeUnit.SECONDS);

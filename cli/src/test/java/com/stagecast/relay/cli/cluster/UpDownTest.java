@@ -15,6 +15,7 @@ import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,22 @@ class UpDownTest {
         assertThat(run("records", "set-members")).as(output).isZero();
         assertThat(run("up")).as(output).isZero();
         assertThat(output).contains("up: 7 nodes").doesNotContain("add-node");
+    }
+
+    @Test
+    void twoAtOnceStartEachNodeOnce() throws Exception {
+        assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
+                .as(output)
+                .isZero();
+        assertThat(run("down")).isZero();
+        ProcessBuilder up = Jvm.LIGHT.running(Main.class).builder("up", "--dir", folder.toString());
+
+        Process first = up.start();
+        Process second = up.start();
+
+        assertThat(List.of(first.waitFor(), second.waitFor())).containsOnly(0);
+        assertThat(run("down")).isZero();
+        assertThat(output).contains("Stopped 5 nodes");
     }
 
     @Test

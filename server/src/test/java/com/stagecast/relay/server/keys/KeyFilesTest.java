@@ -156,6 +156,18 @@ class KeyFilesTest {
     }
 
     @Test
+    void foundsNoNewClusterOverAHostsFiles() throws IOException {
+        String identity = Files.readString(dir.keys("one").identityFile());
+        Files.delete(dir.relayUrlFile());
+        Files.move(dir.secrets().folder(), folder.resolve("elsewhere"));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> dir.issueKeys(false))
+                .withMessageContaining("already has keys");
+        assertThat(dir.keys("one").identityFile()).hasContent(identity);
+    }
+
+    @Test
     void syncsTheFoldersThatNameAKey() throws IOException {
         Path events = folder.resolve("events.jfr");
         try (Recording recording = new Recording()) {
