@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -35,6 +36,7 @@ final class Checkpoint {
     /** The threads that are waiting for a vote, each with its term. Ratis makes new ones for each round. */
     private final Map<Thread, Long> asking = new ConcurrentHashMap<>();
 
+    private final AtomicLong votesAsked = new AtomicLong();
     private long electionTerm;
     private long electionStartNs;
 
@@ -52,6 +54,7 @@ final class Checkpoint {
     }
 
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerProtocol voter) throws IOException {
+        votesAsked.incrementAndGet();
         long startNs = request.getPreVote() ? System.nanoTime() : startOfElection(request.getCandidateTerm());
         impairment.beforeExchange(request.getServerRequest().getReplyId().toStringUtf8());
         checkVote(request);
@@ -70,6 +73,10 @@ final class Checkpoint {
         // Ratis would ignore a voter with an empty log, which would leave a restored group without a leader. It would
         // also shut down on the word of a leader that does not list it yet. The gate decides both.
         return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
+    }
+
+    long votesAsked() {
+        return votesAsked.get();
     }
 
     private synchronized long startOfElection(long term) throws IOException {

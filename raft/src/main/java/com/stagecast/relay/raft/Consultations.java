@@ -41,6 +41,13 @@ final class Consultations implements Fellows {
     }
 
     @Override
+    public boolean lacks(String node) {
+        Engine engine = running.get();
+        return engine != null
+                && engine.members().stream().noneMatch(member -> member.name().equals(node));
+    }
+
+    @Override
     public void poll(BiConsumer<String, byte[]> onReport) {
         Engine engine = running.get();
         if (engine == null) {

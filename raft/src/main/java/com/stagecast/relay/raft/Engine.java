@@ -69,6 +69,7 @@ final class Engine implements AutoCloseable {
 
     final Gate gate;
     final Applier applier;
+    final Checkpoint checkpoint;
     final Transport transport;
     final HangUps hangUps = new HangUps();
     /** Completes with the first sign that this life cannot go on. */
@@ -134,7 +135,7 @@ final class Engine implements AutoCloseable {
                                                 Thread::startVirtualThread),
                                 Call.BACKUP,
                                 _ -> backup.get()))));
-        Checkpoint checkpoint =
+        checkpoint =
                 new Checkpoint(gate, applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);

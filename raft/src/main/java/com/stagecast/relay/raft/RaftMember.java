@@ -68,7 +68,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         this(context, role, bind, directory, false, Impairment.NONE);
     }
 
-    /** @param newcomer whether the node was added to a group that may already have had records, and so founds none */
+    /** A newcomer was added to a group that may already have had records, and so founds none. */
     public RaftMember(
             NodeContext context, Role role, InetAddress bind, Path directory, boolean newcomer, Impairment impairment) {
         this(

@@ -25,6 +25,9 @@ final class Upkeep {
     private static final long TICK_MS = 250;
     private static final long CENSUS_GAP_MS = 50;
     private static final long REDIAL_AFTER_MS = 3000;
+    /** Far longer than a round of an election, which is over in 600 ms. */
+    private static final long CAMPAIGN_DEAD_AFTER_MS = 5000;
+
     private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
 
     private final Setup setup;
@@ -36,6 +39,8 @@ final class Upkeep {
     private long hadIndex = -1;
     private List<String> awaited = List.of();
     private long ticks;
+    private long votesAsked;
+    private long campaignStillMs;
 
     Upkeep(Setup setup, Engine engine, Replica replica, DataDirectory directory) {
         this.setup = setup;
@@ -157,6 +162,7 @@ final class Upkeep {
     /** Returns whether the engine is still sound. */
     private boolean pause(long millis) throws InterruptedException {
         publish();
+        watchCampaign(millis);
         try {
             engine.fault.get(millis, TimeUnit.MILLISECONDS);
         } catch (TimeoutException | ExecutionException sound) {
@@ -165,6 +171,22 @@ final class Upkeep {
             }
         }
         return !engine.fault.isDone();
+    }
+
+    /**
+     * A candidate that cannot write its vote ends its election, and Ratis then leaves it a candidate for ever. This adds up its
+     * own pauses, since the clock would also count a time for which the whole process stood still.
+     */
+    private void watchCampaign(long pauseMs) {
+        long asked = engine.checkpoint.votesAsked();
+        if (asked != votesAsked || !engine.info().isCandidate()) {
+            votesAsked = asked;
+            campaignStillMs = 0;
+        }
+        campaignStillMs += pauseMs;
+        if (campaignStillMs > CAMPAIGN_DEAD_AFTER_MS) {
+            engine.fault.complete(new IOException("its election has stopped, as it does on a full disk"));
+        }
     }
 
     private void publish() {

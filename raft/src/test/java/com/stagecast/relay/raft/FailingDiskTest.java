@@ -3,12 +3,17 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Reseed;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +32,34 @@ class FailingDiskTest {
 
             assertThat(group.startAll().settledLines()).containsSequence(lines);
             assertThat(group.leader().counter("log_damaged_files_total")).isZero();
+        }
+    }
+
+    @Test
+    void aCandidateThatCouldNotWriteItsVoteTriesAgain() throws IOException {
+        Member self;
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            self = group.seeds.getFirst();
+            group.write("first");
+        }
+        Path disk = root.resolve("m0");
+        File inTheWay = Disks.files(disk, "raft-meta")
+                .getFirst()
+                .resolveSibling("raft-meta.tmp")
+                .toFile();
+        AtomicBoolean first = new AtomicBoolean(true);
+        // Its first census is held up while Ratis's own timer makes it a candidate.
+        Predicate<String> cutFrom = _ -> {
+            if (first.getAndSet(false) && inTheWay.mkdir()) {
+                LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+                assertThat(inTheWay.delete()).isTrue();
+            }
+            return true;
+        };
+        List<Member> file = List.of(self, TestGroup.newMember("absent"));
+
+        try (TestMember member = new TestMember(self, file, disk, Setup.Tuning.STANDARD, cutFrom)) {
+            TestGroup.await("it to lead", member::leads);
         }
     }
 

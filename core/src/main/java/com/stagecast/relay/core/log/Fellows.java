@@ -21,6 +21,11 @@ public interface Fellows {
         public void handOver(List<String> heirs) {}
     };
 
+    /** Whether the log is known not to list this node. */
+    default boolean lacks(String node) {
+        return false;
+    }
+
     /** Sets what this member says when it is polled. */
     void answerWith(Supplier<byte[]> report);
 

@@ -18,7 +18,7 @@ public record History(
     /** That of a founder which has no order, and has not written for ages. */
     public static final History FIRST = new History(0, Long.MAX_VALUE, true, null);
 
-    /** @param givenMs only to put the orders of two members in the same sequence for both */
+    /** An order, whose time serves only to put the orders of two members in the same sequence for both. */
     public record Pending(long givenMs, long ageMs, boolean drafted) {
         /** Whether a member has gone on in the old history since the operator gave the order. */
         public boolean isOvertakenBy(Standing member) {

@@ -22,7 +22,7 @@ public final class Reseed {
     private final Path order;
     private final Path draft;
 
-    /** @param backup null for a recovery */
+    /** A restore, or with no backup a recovery. */
     public record Order(long givenMs, @Nullable Archive backup) {
         byte[] toBytes() {
             return new Writer()
@@ -43,7 +43,7 @@ public final class Reseed {
         }
     }
 
-    /** @param start the index of its snapshot */
+    /** A new history, whose snapshot has the index {@code start}. */
     public record Draft(long givenMs, long start) {}
 
     public Reseed(DataDirectory directory) {
@@ -68,7 +68,9 @@ public final class Reseed {
             Reseed reseed = new Reseed(directory);
             TermIndex last = Repair.run(directory).last();
             if (last.getIndex() < 0 && !Files.exists(reseed.draft)) {
-                throw new UnusableDataException(path + " holds no records: use another member, or restore a backup");
+                throw new UnusableDataException(path + " holds no records"
+                        + (directory.hasSetAnythingAside() ? " but those in its set-aside" : "")
+                        + ": use another member, or restore a backup");
             }
             if (!acceptLoss && (directory.isDamaged() || directory.isRefilling())) {
                 throw new UnusableDataException(path + " lacks whatever came after entry " + last.getTerm() + ":"
