@@ -73,8 +73,9 @@ final class Handshakes {
     }
 
     void onProbe(Address from, long id, Reader in, @Nullable Guests guests) {
-        if (admits(from, id, Acceptor.readProbe(in), guests)) {
-            acceptor.offer(from, id);
+        Caller caller = Acceptor.readProbe(in);
+        if (admits(from, id, caller, guests)) {
+            acceptor.offer(from, id, caller);
         }
     }
 
@@ -83,7 +84,7 @@ final class Handshakes {
         if (knock == null) {
             env.counters().dropped("bad_cookie").increment();
             if (Acceptor.mayBeProbe(in) && guests != null && admits(from, id, Caller.TICKET, guests)) {
-                acceptor.offer(from, id);
+                acceptor.offer(from, id, Caller.TICKET);
             }
         } else if (knock.isRepeat()) {
             if (guests != null && knock.caller() != Caller.NODE) {

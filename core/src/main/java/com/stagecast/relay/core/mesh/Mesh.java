@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
@@ -171,13 +172,19 @@ public final class Mesh implements Machine {
         return next;
     }
 
-    /** A client gets no further than the door, so a handshake is a node's. */
     private void countOtherVersion(int type, Reader in) {
-        boolean statesVersion = type == Datagram.PROBE || type == Datagram.OFFER || type == Datagram.LOCATE;
-        if (statesVersion && in.peek() != Datagram.VERSION) {
-            String age = in.peek() < Datagram.VERSION ? "older_" : "newer_";
+        if (type != Datagram.PROBE && type != Datagram.OFFER && type != Datagram.LOCATE) {
+            return;
+        }
+        int stated = in.peek();
+        boolean isNode = type == Datagram.OFFER
+                || (type == Datagram.PROBE
+                        && in.remaining() > 1
+                        && in.array()[in.position() + 1] == Caller.NODE.ordinal());
+        int own = isNode ? Datagram.NODE_VERSION : Datagram.VERSION;
+        if (stated != own) {
             env.counters()
-                    .get(OTHER_VERSIONS + age + (type == Datagram.LOCATE ? "client" : "node"))
+                    .get(OTHER_VERSIONS + (stated < own ? "older_" : "newer_") + (isNode ? "node" : "client"))
                     .increment();
         }
     }

@@ -86,8 +86,8 @@ public final class Acceptor {
         return in.choice(Caller.values());
     }
 
-    public void offer(Address to, long id) {
-        out.clear().u8(Datagram.OFFER).u64(id).u8(Datagram.VERSION);
+    public void offer(Address to, long id, Caller caller) {
+        out.clear().u8(Datagram.OFFER).u64(id).u8(caller.version());
         out.raw(cookie(to, id, Math.floorDiv(env.nowNs(), Timing.MS))).raw(showcase.forProbe(id));
         env.send(to, out.array(), out.length());
     }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.protocol.secure;
 
+import com.stagecast.relay.protocol.wire.Datagram;
+
 /** Who dials. It is sent in the clear, so that a busy server can budget for each kind before doing any costly work. */
 public enum Caller {
     /** A client with a token, after a key exchange. */
@@ -7,5 +9,10 @@ public enum Caller {
     /** A client with a {@link Ticket}. */
     TICKET,
     /** Another node, after a key exchange. */
-    NODE
+    NODE;
+
+    /** What its probe states, and the offer that answers it. */
+    public int version() {
+        return this == NODE ? Datagram.NODE_VERSION : Datagram.VERSION;
+    }
 }

@@ -60,7 +60,7 @@ public final class Dialer {
         message = new Writer()
                 .u8(Datagram.PROBE)
                 .u64(id)
-                .u8(Datagram.VERSION)
+                .u8(greeting.caller().version())
                 .choice(greeting.caller())
                 .padTo(Acceptor.PROBE_BYTES)
                 .toBytes();
@@ -142,7 +142,7 @@ public final class Dialer {
     }
 
     private void onOffer(Reader in) {
-        if (in.u8() != Datagram.VERSION) {
+        if (in.u8() != greeting.caller().version()) {
             env.counters().dropped("wrong_version").increment();
             return;
         }

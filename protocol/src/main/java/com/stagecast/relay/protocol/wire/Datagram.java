@@ -2,8 +2,11 @@ package com.stagecast.relay.protocol.wire;
 
 /** The first byte of every datagram, and the sizes that all of them obey. */
 public final class Datagram {
-    /** The version of the native protocol. */
+    /** The version of the native protocol that clients speak. */
     public static final int VERSION = 2;
+
+    /** The version of all that nodes say to each other. It may rise without any app having to change. */
+    public static final int NODE_VERSION = 3;
 
     public static final int PROBE = 1;
     public static final int OFFER = 2;

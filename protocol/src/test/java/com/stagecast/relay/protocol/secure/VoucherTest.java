@@ -62,7 +62,7 @@ class VoucherTest implements Env {
         int helloBytes = sent.length;
         assertThat(Acceptor.mayBeProbe(received())).isTrue();
 
-        acceptor.offer(PHONE, dialer.id());
+        acceptor.offer(PHONE, dialer.id(), Caller.TICKET);
         assertThat(sent.length).isLessThanOrEqualTo(helloBytes);
         dialer.onDatagram(Datagram.OFFER, received());
         dialer.onTick();

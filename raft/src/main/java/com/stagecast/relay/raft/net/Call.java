@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft.net;
 
+import com.stagecast.relay.protocol.wire.Datagram;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +35,7 @@ public enum Call {
     BACKUP;
 
     /** It ends in the version that nodes speak, so that members of two versions never pass each other's census. */
-    private static final String SERVICE = "stagecast.Member3";
+    private static final String SERVICE = "stagecast.Member" + Datagram.NODE_VERSION;
 
     public static ServerServiceDefinition serve(Map<Call, Function<byte[], CompletableFuture<byte[]>>> handlers) {
         ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(SERVICE);

@@ -32,6 +32,6 @@ final class VersionWatch implements Runnable {
                 .forEach(kind -> LOG.warn(
                         "refused: {}, whose protocol is not version {}. Upgrade the older side; other_versions_total counts further tries",
                         kind,
-                        Datagram.VERSION));
+                        kind.endsWith("node") ? Datagram.NODE_VERSION : Datagram.VERSION));
     }
 }

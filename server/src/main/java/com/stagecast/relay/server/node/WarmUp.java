@@ -82,7 +82,7 @@ final class WarmUp implements Env {
 
     private void shakeHands(Dialer.Greeting greeting) {
         Dialer dialer = new Dialer(this, identity.trust(), NOWHERE, _ -> true, greeting);
-        acceptor.offer(NOWHERE, dialer.id());
+        acceptor.offer(NOWHERE, dialer.id(), greeting.caller());
         dialer.onDatagram(lastSent[0], received());
         dialer.onTick();
         Acceptor.Knock knock = Objects.requireNonNull(acceptor.readHello(NOWHERE, dialer.id(), received()));

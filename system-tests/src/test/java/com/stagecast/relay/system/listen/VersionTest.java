@@ -2,8 +2,11 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -35,6 +38,26 @@ class VersionTest {
 
         assertThat(phone.machine.cause()).isEqualTo(Cause.WRONG_CELL);
         assertThat(show.count("other_versions_total:older_client")).isPositive();
+    }
+
+    @Test
+    void aNodeIsOfferedTheNodesVersionAndLinksWithNoNodeOfTheClients() {
+        SimNode server = show.nodes(Role.VOICE, 0).getFirst();
+        Address address = server.process().address();
+        show.kill(server);
+        show.loses = (from, to, datagram) -> {
+            if (datagram[0] == Datagram.OFFER && (from.equals(address) || to.equals(address))) {
+                assertThat(datagram[VERSION_AT]).isEqualTo((byte) Datagram.NODE_VERSION);
+                datagram[VERSION_AT] = Datagram.VERSION;
+            }
+            assertThat(datagram[0] == Datagram.HELLO && from.equals(address)).isFalse();
+            return false;
+        };
+
+        show.cluster.fleet().start(server.node());
+        show.run(3000);
+
+        assertThat(show.count("other_versions_total:older_node")).isPositive();
     }
 
     @Test
