@@ -30,12 +30,15 @@ final class Committer {
     /** This many commands are worth an entry at once. */
     private static final int CROWD = 32;
 
+    private static final long STALLED_AFTER_NS = 250 * Timing.MS;
+
     private final Env env;
     private final ReplicatedLog log;
     private final Deque<Queued> queue = new ArrayDeque<>();
     private int inFlight;
     private boolean readerWaits;
     private long nextEntryNs;
+    private long awaitedSinceNs = Long.MAX_VALUE;
 
     /** Hears how a command ended. If it has not been applied, it may still be. */
     interface Done {
@@ -73,6 +76,11 @@ final class Committer {
         queue.addFirst(new Queued(command, done));
     }
 
+    /** Whether nothing has been applied since an entry went in, a while ago. A disk that hangs deposes no leader. */
+    boolean isStalled() {
+        return awaitedSinceNs < env.nowNs() - STALLED_AFTER_NS;
+    }
+
     /** Submits what is due, and returns when to call again. */
     long flush(long nowNs) {
         while (inFlight < MAX_IN_FLIGHT && !queue.isEmpty()) {
@@ -89,9 +97,13 @@ final class Committer {
                 waiting.add(next.done());
             }
             inFlight++;
+            awaitedSinceNs = Math.min(awaitedSinceNs, nowNs);
             log.submit(entry.toBytes(), outcome -> {
                 inFlight--;
                 boolean applied = outcome instanceof ReplicatedLog.Outcome.Applied;
+                if (applied) {
+                    awaitedSinceNs = inFlight == 0 ? Long.MAX_VALUE : env.nowNs();
+                }
                 env.counters()
                         .get(applied ? "directory_entries_total" : "directory_entries_failed_total")
                         .increment();

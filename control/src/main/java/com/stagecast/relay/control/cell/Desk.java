@@ -71,7 +71,9 @@ final class Desk {
     }
 
     private void onHeartbeat(Link server) {
-        announce(server);
+        if (!committer.isStalled()) { // A server that is not answered sends its newcomers elsewhere.
+            announce(server);
+        }
         Tenure tenure = directory.tenure(server.node());
         List<Seat.At> oldest = tenure == null ? List.of() : tenure.replaced(1);
         if (tenure == null || oldest.isEmpty()) {

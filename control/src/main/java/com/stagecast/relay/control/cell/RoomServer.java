@@ -53,6 +53,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Upkeep upkeep;
     private final Stewardship stewardship;
     private final Lookout lookout;
+    private final FormerHolders formerHolders;
     private final Map<String, List<At>> replaced = new LinkedHashMap<>();
     private final Map<String, List<At>> contested = new LinkedHashMap<>();
     private long roundAtNs;
@@ -91,6 +92,7 @@ public final class RoomServer implements Machine, CellRecords {
         desk = new Desk(env, directory, committer);
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         lookout = new Lookout(context, mesh, directory);
+        formerHolders = new FormerHolders(directory);
         upkeep = new Upkeep(
                 directory, mesh.catalog(), committer, lookout, server -> stewardship.isCutOff(VOICE_SERVERS, server));
         mesh.on(Topic.DIRECTORY, this::onMessage);
@@ -113,6 +115,7 @@ public final class RoomServer implements Machine, CellRecords {
             lookout.onRound();
             upkeep.onRound(log.isLeader());
             desk.onRound();
+            send(formerHolders.onRound(now, log.isLeader() && isCurrent()), DirectoryMessage.Moved::new);
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());
             env.counters().get("directory_servers").set(directory.tenures().size());

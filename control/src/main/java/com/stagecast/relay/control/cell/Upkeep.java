@@ -22,6 +22,8 @@ final class Upkeep {
     /** 3 seconds, or 30 heartbeats. Giving a live server up costs it only a fresh round of claims. */
     private static final int SILENT_ROUNDS = 12;
 
+    private static final int PROBE_EVERY_ROUNDS = 20;
+
     private static final int MAX_IDS_PER_COMMAND = 200;
 
     private final Directory directory;
@@ -60,6 +62,7 @@ final class Upkeep {
             expireSilentServers();
             endRooms();
             sweep();
+            probe();
         }
         claimsBefore.clear();
         directory.tenures().forEach(tenure -> claimsBefore.put(tenure.server(), tenure.claims()));
@@ -104,6 +107,13 @@ final class Upkeep {
                 && lookout.accountsForAll()) {
             roundsLed = 0;
             submit(new Command.Sweep());
+        }
+    }
+
+    /** Finds out before any join does that the log has stalled, or that it moves again. */
+    private void probe() {
+        if (unfinished.isEmpty() && (roundsLed % PROBE_EVERY_ROUNDS == 0 || committer.isStalled())) {
+            submit(new Command.Read());
         }
     }
 

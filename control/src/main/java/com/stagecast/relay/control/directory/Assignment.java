@@ -20,11 +20,11 @@ import java.util.stream.Stream;
  * @param lapsedAtSweep how many sweeps had passed when it was last listed
  */
 public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep, Contest contest) {
-    /** A join that is committed, and that its client has not taken up yet. */
+    /** A join that its client has not taken up yet, or at the settled generation, a standby that plays. */
     record Bid(Tenure tenure, long generation) {}
 
     /**
-     * What lies above the settled generation, which for nearly every assignment is nothing.
+     * What it has besides its holders, which for nearly every assignment is nothing.
      *
      * @param bids the highest last
      * @param latest the highest generation that was ever committed
@@ -64,6 +64,9 @@ public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep,
 
     /** The server that made the highest claim last, or the empty name. */
     public String server() {
+        if (!holders.isEmpty() && generation() == settled) {
+            return holders.getLast().server();
+        }
         return isListed() ? claimants().getLast().server() : "";
     }
 
@@ -96,23 +99,17 @@ public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep,
 
     /** With a tenure's claims in place of those that it had. */
     Assignment staked(Tenure tenure, Seat.Stake stake) {
-        long held = stake.bid() == settled ? Math.max(settled, stake.held()) : stake.held();
+        long held = stake.bid() == settled && holders.contains(tenure) ? Math.max(settled, stake.held()) : stake.held();
         long floor = Math.max(settled, held);
         List<Tenure> holding = new ArrayList<>(floor == settled ? holders : List.of());
-        List<Bid> bids = new ArrayList<>();
-        for (Bid bid : contest.bids()) {
-            if (bid.tenure() != tenure && bid.generation() == floor) {
-                holding.add(bid.tenure());
-            } else if (bid.tenure() != tenure && bid.generation() > floor) {
-                bids.add(bid);
-            }
-        }
+        List<Bid> bids = new ArrayList<>(contest.bids());
+        bids.removeIf(bid -> bid.tenure() == tenure || bid.generation() < floor);
         if (held < floor) {
             holding.remove(tenure);
         } else if (!holding.contains(tenure)) {
             holding.add(tenure);
         }
-        if (stake.bid() > floor) {
+        if (stake.bid() >= floor && stake.bid() > held) {
             bids.add(new Bid(tenure, stake.bid()));
             bids.sort(Comparator.comparingLong(Bid::generation));
         }
@@ -147,7 +144,7 @@ public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep,
                 floor,
                 holding.size() == 1 ? holding.getFirst().alone : List.copyOf(holding),
                 listed ? 0 : lapsedAtSweep,
-                above.mark() > floor
+                above.mark() > floor || !above.bids().isEmpty()
                         ? new Contest(List.copyOf(above.bids()), Math.max(floor, above.latest()), above.mark())
                         : Contest.NONE);
     }

@@ -29,6 +29,7 @@ final class Audience {
     private final NavigableSet<String> listed = new TreeSet<>();
 
     private final SequencedMap<String, Assignment> lapsed = new LinkedHashMap<>(); // oldest first
+    private final Map<String, Assignment> shared = new TreeMap<>();
 
     @Nullable
     Assignment get(String participant) {
@@ -37,6 +38,11 @@ final class Audience {
 
     void put(String participant, Assignment assignment) {
         Assignment before = assignments.put(participant, assignment);
+        if (assignment.holders().size() > 1) {
+            shared.put(participant, assignment);
+        } else {
+            shared.remove(participant);
+        }
         if (!assignment.isListed()) {
             listed.remove(participant);
             lapsed.put(participant, assignment);
@@ -44,6 +50,11 @@ final class Audience {
             lapsed.remove(participant);
             listed.add(participant);
         }
+    }
+
+    /** Those with several holders. */
+    Map<String, Assignment> shared() {
+        return shared;
     }
 
     int size() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,15 @@ public final class Directory implements ReplicatedState {
     public @Nullable Assignment assignment(long room, String participant) {
         Audience audience = rooms.get(room);
         return audience == null ? null : audience.get(participant);
+    }
+
+    /** For each seat that several servers hold, all of them but the last to claim it. */
+    public void forEachFormerHolder(BiConsumer<Tenure, Seat.At> action) {
+        rooms.forEach((room, audience) -> audience.shared().forEach((participant, assignment) -> {
+            List<Tenure> holders = assignment.holders();
+            Seat.At seat = new Seat(room, participant).at(assignment.settled());
+            holders.subList(0, holders.size() - 1).forEach(holder -> action.accept(holder, seat));
+        }));
     }
 
     /** Tells this history of the directory from others, whose events had the same numbers. 0 until it is named. */
@@ -232,15 +242,21 @@ public final class Directory implements ReplicatedState {
         Seat seat = asked.seat();
         tenure.replaced.remove(seat);
         Assignment before = assignment(seat);
-        if (before == null) {
-            if (asked.highest() == 0 || assignments >= maxAssignments) {
-                return;
-            }
+        if (before != null) {
+            Assignment after = before.staked(tenure, asked);
+            tellRivals(tenure, asked, before, after);
+            store(seat, before, after);
+        } else if (asked.highest() > 0 && assignments < maxAssignments) {
             assignments++;
             // A first join has no session to spare, so it is settled at once, which saves it a second commit.
-            before = Assignment.unclaimed(asked.held() != 0 ? asked.held() : asked.bid());
+            Seat.Stake first = asked.held() == 0 ? new Seat.Stake(seat, asked.bid(), 0) : asked;
+            Assignment none = Assignment.unclaimed(first.held());
+            store(seat, none, none.staked(tenure, first));
         }
-        Assignment after = before.staked(tenure, asked);
+    }
+
+    private void tellRivals(Tenure tenure, Seat.Stake asked, Assignment before, Assignment after) {
+        Seat seat = asked.seat();
         for (Tenure loser : before.claimantsBelow(after.settled())) {
             if (loser != tenure) {
                 loser.replaced.put(seat, after.settled());
@@ -250,7 +266,6 @@ public final class Directory implements ReplicatedState {
         if (asked.bid() > before.latest()) {
             after.claimantsBelow(asked.bid()).forEach(each -> watcher.onContested(each, seat.at(asked.bid())));
         }
-        store(seat, before, after);
     }
 
     private void mark(Seat.At mark) {

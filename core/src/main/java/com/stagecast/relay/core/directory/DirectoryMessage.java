@@ -53,6 +53,9 @@ public sealed interface DirectoryMessage {
     /** Bids have been made for these seats of this server. It is said once. */
     record Contested(List<Seat.At> bids) implements DirectoryMessage {}
 
+    /** Seats of this server whose listeners took the same assignment to another long ago. */
+    record Moved(List<Seat.At> seats) implements DirectoryMessage {}
+
     /** Asks a bridge about a voice server that a member does not hear. */
     record Missing(String server) implements DirectoryMessage {}
 
@@ -75,6 +78,7 @@ public sealed interface DirectoryMessage {
             case Expired(long tenure) -> out.u8(7).varint(tenure);
             case Replaced(List<Seat.At> winners) -> out.u8(8).list(winners, (to, seat) -> seat.write(to));
             case Contested(List<Seat.At> bids) -> out.u8(11).list(bids, (to, seat) -> seat.write(to));
+            case Moved(List<Seat.At> seats) -> out.u8(12).list(seats, (to, seat) -> seat.write(to));
             case Missing(String server) -> out.u8(9).text(server);
             case Sighting(String server, boolean seen) ->
                 out.u8(10).text(server).bool(seen);
@@ -94,6 +98,7 @@ public sealed interface DirectoryMessage {
             case 9 -> new Missing(in.text());
             case 10 -> new Sighting(in.text(), in.bool());
             case 11 -> new Contested(in.list(Seat.At::read));
+            case 12 -> new Moved(in.list(Seat.At::read));
             default -> throw new MalformedException("unknown directory message");
         };
     }

@@ -20,7 +20,7 @@ public record Seat(long room, String participant) {
      * What one voice server claims of this seat, with 0 for nothing.
      *
      * @param held the generation of a session that its client has taken up, which ends all lower ones
-     * @param bid that of a join which may yet be refused or given up, and which ends none
+     * @param bid one that ends none: of a join which may yet be refused or given up, or of a standby that plays
      */
     public record Stake(Seat seat, long held, long bid) {
         public long highest() {

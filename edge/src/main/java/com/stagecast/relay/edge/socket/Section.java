@@ -38,7 +38,7 @@ final class Section {
     private static final byte[] NOTHING = {};
 
     /** By then a client has heard from its own server again, or has taken the seat. */
-    private static final long COVER_NS = 2 * Timing.SECOND;
+    static final long COVER_NS = 2 * Timing.SECOND;
 
     /** All that can be in time at once, if they are of the shortest kind, 2.5 ms. */
     private static final int MAX_WAITING_FRAMES = 160;

@@ -106,6 +106,12 @@ final class SocketListener implements LocalListeners.Events, Session {
     }
 
     @Override
+    public boolean isCovered() {
+        return sockets.env.nowNs() - coveredNs < Section.COVER_NS
+                || sockets.voice.absences().isAbsent(behind);
+    }
+
+    @Override
     public void onSeated(long room, String name, byte[] pass) {
         participant = name;
         seated = true;

@@ -11,8 +11,10 @@ public final class Claim {
     long generation;
     State state;
 
-    /** Whether it is a join that may yet be given up, and so must end no other session. */
+    /** Whether it must end no other session, as a join that may yet be given up must not. */
     boolean isBid;
+
+    boolean takesSeat = true;
 
     /** A later claim on the same seat, as when a listener joins again. */
     @Nullable
@@ -47,6 +49,9 @@ public final class Claim {
 
         /** The participant has begun to join again, so this claim's listener has probably gone. */
         default void onContested() {}
+
+        /** Its ticket has taken a seat on another server, so this claim is to be released. */
+        default void onMoved() {}
     }
 
     Claim(Seat seat, long generation, State state, Holder holder) {

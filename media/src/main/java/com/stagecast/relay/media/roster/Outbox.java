@@ -73,6 +73,8 @@ final class Outbox {
         void onReplaced(Seat.At winner);
 
         void onContested(Seat.At bid);
+
+        void onMoved(Seat.At seat);
     }
 
     Outbox(Env env, Mesh mesh, Seats seats) {
@@ -107,6 +109,7 @@ final class Outbox {
             case DirectoryMessage.Expired expired when expired.tenure() == tenure && tenure != 0 -> startOver();
             case DirectoryMessage.Replaced(List<Seat.At> winners) -> winners.forEach(seats::onReplaced);
             case DirectoryMessage.Contested(List<Seat.At> bids) -> bids.forEach(seats::onContested);
+            case DirectoryMessage.Moved(List<Seat.At> moved) -> moved.forEach(seats::onMoved);
             default -> env.counters().dropped("stale_directory_message").increment();
         }
     }

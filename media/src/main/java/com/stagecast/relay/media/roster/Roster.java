@@ -83,6 +83,13 @@ public final class Roster {
                         .filter(claim -> claim.state == Claim.State.HELD && claim.generation < bid.generation())
                         .forEach(claim -> claim.holder.onContested());
             }
+
+            @Override
+            public void onMoved(Seat.At moved) {
+                claims.on(moved.seat()).stream()
+                        .filter(claim -> claim.state == Claim.State.HELD && claim.generation == moved.generation())
+                        .forEach(claim -> claim.holder.onMoved());
+            }
         });
         mesh.on(Topic.DIRECTORY, (link, in) -> {
             if (link.role() == Role.DIRECTORY) {
@@ -106,7 +113,8 @@ public final class Roster {
         if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
             generation = shown.generation() + 1;
         }
-        Claim claim = add(seat, generation, isCanary(seat) ? Claim.State.SIGNING : Claim.State.COMMITTING, holder);
+        Claim claim =
+                add(new Claim(seat, generation, isCanary(seat) ? Claim.State.SIGNING : Claim.State.COMMITTING, holder));
         claim.isBid = !isCanary(seat);
         if (isCanary(seat)) {
             toSign.add(claim);
@@ -126,7 +134,15 @@ public final class Roster {
 
     /** Takes over an assignment that a ticket proves. It is good at once, and the directory is told when it can be. */
     public Claim resume(long room, String participant, long generation, Claim.Holder holder) {
-        return add(new Seat(room, participant), generation, Claim.State.HELD, holder);
+        return add(new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder));
+    }
+
+    /** Has somebody listed to whom a standby plays. It takes none of this server's seats, and ends no other session. */
+    public Claim cover(long room, String participant, long generation, Claim.Holder holder) {
+        Claim claim = new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder);
+        claim.isBid = true;
+        claim.takesSeat = false;
+        return add(claim);
     }
 
     /** Whether the directory has had a leader lately, so that a join can expect to commit. */
@@ -178,16 +194,16 @@ public final class Roster {
         }
         committingSinceNs.remove(claim);
         claims.remove(claim);
-        peers.count(claim.seat().room(), -1);
+        peers.count(claim.seat().room(), claim.takesSeat ? -1 : 0);
         outbox.changed(claim.seat(), true);
     }
 
-    private Claim add(Seat seat, long generation, Claim.State state, Claim.Holder holder) {
-        Claim claim = new Claim(seat, generation, state, holder);
+    private Claim add(Claim claim) {
+        Seat seat = claim.seat();
         if (!isCanary(seat)) {
             boolean wasClaimed = claims.highestGeneration(seat) != 0;
             claims.add(claim);
-            peers.count(seat.room(), 1);
+            peers.count(seat.room(), claim.takesSeat ? 1 : 0);
             outbox.changed(seat, wasClaimed);
         }
         return claim;
@@ -214,7 +230,6 @@ public final class Roster {
 
     private void settle(Seat.Stake asked, long settled) {
         for (Claim claim : claims.on(asked.seat())) {
-            claim.isBid &= claim.generation != settled;
             if (claim.state != Claim.State.COMMITTING || claim.generation > asked.bid() || claim.generation < settled) {
                 continue;
             }
@@ -224,6 +239,7 @@ public final class Roster {
                 refuse(claim, Reason.UNAVAILABLE, "overtaken");
             } else {
                 committingSinceNs.remove(claim);
+                claim.isBid = claim.generation > settled;
                 claim.state = Claim.State.SIGNING;
                 toSign.add(claim);
             }

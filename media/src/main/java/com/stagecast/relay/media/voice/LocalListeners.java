@@ -32,6 +32,11 @@ public final class LocalListeners {
         /** This server stands by for it. */
         default void onStandingBy(long room, String participant) {}
 
+        /** Whether a standby is being sent audio. */
+        default boolean isCovered() {
+            return false;
+        }
+
         /** It was refused or has ended. The delay is 0 if trying again will not help. */
         void onEnded(Reason reason, int retryMs);
 

@@ -49,5 +49,10 @@ final class LocalSeat extends Seat {
     }
 
     @Override
+    boolean plays() {
+        return events.isCovered();
+    }
+
+    @Override
     void tend(long nowNs) {}
 }

@@ -318,7 +318,8 @@ final class RemoteSeat extends Seat {
         spentUntilNs += ALLOWANCE.costNs() * audience.broadcast.catchUp(this, after, upTo, nowNs);
     }
 
-    private boolean plays() {
+    @Override
+    boolean plays() {
         return wave != null && wave.plays;
     }
 

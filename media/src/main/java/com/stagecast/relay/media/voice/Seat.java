@@ -22,6 +22,9 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     /** When its newest ticket was issued. A standby lasts as long as that does. */
     long renewedNs;
 
+    /** Rises in each round in which it stands by and plays, and falls in the others. */
+    byte roundsPlayed;
+
     private final long issuedAtMs;
     private final long token;
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
@@ -65,6 +68,9 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     /** Its listener should find another seat. */
     abstract void askToMove(boolean leaveCell);
 
+    /** Whether it is being sent audio, though it only stands by. */
+    abstract boolean plays();
+
     /** Called about twice a second. */
     abstract void tend(long nowNs);
 
@@ -81,6 +87,11 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     @Override
     public final void onRefused(Reason reason) {
         seats().close(this, reason);
+    }
+
+    @Override
+    public final void onMoved() {
+        seats().close(this, null);
     }
 
     @Override

@@ -29,6 +29,9 @@ final class Seats {
     /** A drain asks this many listeners a second to move, or more if its deadline is near. */
     private static final int MOVES_PER_SECOND = 1000;
 
+    /** Two seconds, by which time a failover has taken the seat. */
+    private static final int ROUNDS_TO_LIST_A_STANDBY = 4;
+
     final Audiences audiences;
     final Renewals renewals;
 
@@ -114,6 +117,7 @@ final class Seats {
 
     /** Seats a standby at once, however many sit here: its place was reserved, above the seats. */
     void takeOver(Seat seat) {
+        unclaim(seat);
         seat.claim = roster.resume(seat.audience.room, seat.participant, seat.generation, seat);
         setState(seat, Seat.State.SEATED);
         env.counters().get("takeovers_total").add(weight(seat));
@@ -131,9 +135,7 @@ final class Seats {
             renewals.replacements.add(seat.pass());
         }
         setState(seat, Seat.State.CLOSED);
-        if (seat.claim != null) {
-            roster.release(seat.claim);
-        }
+        unclaim(seat);
         bidders.remove(seat);
         seat.audience.seats.remove(seat);
         audiences.release(seat.audience);
@@ -206,6 +208,26 @@ final class Seats {
             close(seat, Reason.DRAINING);
         } else {
             seat.tend(nowNs);
+            if (seat.state() == Seat.State.STANDING_BY) {
+                listWhilePlaying(seat);
+            }
+        }
+    }
+
+    /** A client may give up its seat and go on hearing from here. A passing cover is not worth the directory's time. */
+    private void listWhilePlaying(Seat seat) {
+        seat.roundsPlayed = (byte) Math.clamp(seat.roundsPlayed + (seat.plays() ? 1 : -1), 0, ROUNDS_TO_LIST_A_STANDBY);
+        if (seat.roundsPlayed == ROUNDS_TO_LIST_A_STANDBY && seat.claim == null) {
+            seat.claim = roster.cover(seat.audience.room, seat.participant, seat.generation, seat);
+        } else if (seat.roundsPlayed == 0) {
+            unclaim(seat);
+        }
+    }
+
+    private void unclaim(Seat seat) {
+        if (seat.claim != null) {
+            roster.release(seat.claim);
+            seat.claim = null;
         }
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.rig.Scale;
@@ -16,8 +17,10 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,37 @@ class AssignmentTest {
                 .allSatisfy(fans -> assertThat(fans)
                         .allMatch(fan -> fan.hears() && fan.seat().cell().equals(TWO)));
         assertThat(seated).allMatch(fan -> fan.machine.stats().longestGapNs() < 100 * MS);
+    }
+
+    @Test
+    void sendsJoinsToAnotherCellWhileADirectoryLeadsButCommitsNothing() {
+        Show show = new Show(Scale.of(2, 2, 100), 1);
+        Conditions hung = new Conditions(0, 0, 0, false, false, false, Set.of(), 0, 30 * SECOND);
+        show.nodes(Role.DIRECTORY, ONE).forEach(member -> show.cluster.fleet().impose(member, hung));
+        show.runFor(8 * SECOND);
+        List<Fan> fans = show.join(10, ONE);
+        show.runFor(300 * MS);
+
+        assertThat(show.leaders(ONE)).isNotEmpty();
+        assertThat(fans).allMatch(fan -> fan.hears() && fan.seat().cell().equals(TWO));
+
+        show.nodes(Role.DIRECTORY, ONE).forEach(member -> show.cluster.fleet().impose(member, Conditions.NONE));
+        show.runFor(30 * SECOND);
+        assertThat(show.seat(10, ONE)).allMatch(fan -> fan.seat().cell().equals(ONE));
+    }
+
+    @Test
+    @KnownIssue("one participant, one seat")
+    void replacesADeviceInAnotherCell() {
+        Show show = new Show(Scale.of(2, 2, 100), 1);
+        Fan older = show.seat(1, ONE).getFirst();
+        show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
+        show.runFor(15 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.GetCounts(ROOM)).listeners())
+                .as("one participant, one seat")
+                .isOne();
+        assertThat(older.machine.cause()).isEqualTo(Cause.REPLACED);
     }
 
     @Test
