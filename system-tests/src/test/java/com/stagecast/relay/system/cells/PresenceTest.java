@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,18 +69,25 @@ class PresenceTest {
     @Test
     void takesInSomebodyWhoHasLeftACellWithAFastClock() {
         show = new Show(Scale.of(2, 2, 100), 1);
-        show.nodes(Role.VOICE, TWO)
-                .forEach(node -> show.cluster.node(node.name()).process().stepWallClock(30_000));
-        List<Roster> roster = List.of(new Roster(show));
-        seat("ann", TWO).leave();
-        show.runFor(SECOND);
-        assertAllHave(roster);
+        List<Roster> roster = List.of(seeAnnLeaveACellWithAFastClock());
 
         Fan back = seat("ann", ONE);
         assertAllHave(roster, "ann");
         back.leave();
         show.runFor(SECOND);
         assertAllHave(roster);
+    }
+
+    @Test
+    @KnownIssue("the roster after the pause")
+    void takesThemInEvenIfItsReaderThenPausesForOverAMinute() {
+        show = new Show(Scale.of(2, 2, 100), 1);
+        Roster roster = seeAnnLeaveACellWithAFastClock();
+
+        seat("ann", ONE);
+        show.runFor(80 * SECOND);
+        roster.poll();
+        assertThat(roster.present()).as("the roster after the pause").containsExactly("ann");
     }
 
     @Test
@@ -146,6 +154,15 @@ class PresenceTest {
         fans.forEach(Fan::leave);
         show.runFor(2 * SECOND);
         assertAllHave(rosters);
+    }
+
+    private Roster seeAnnLeaveACellWithAFastClock() {
+        show.nodes(Role.VOICE, TWO).forEach(node -> show.cluster.node(node.name()).process().stepWallClock(30_000));
+        Roster roster = new Roster(show);
+        seat("ann", TWO).leave();
+        show.runFor(SECOND);
+        assertAllHave(List.of(roster));
+        return roster;
     }
 
     private Runnable harm(SplittableRandom random) {
