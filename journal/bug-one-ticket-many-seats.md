@@ -7,7 +7,7 @@
 **Cause.** The directory let any number of servers hold one generation, for any time, and a standby claimed nothing.
 
 **Fix.** If a seat has had several holders for 10 s, which is longer than any lease, the leader tells all but the last to end it (`FormerHolders`). The session is closed as if its listener had left, so a client that was there after all fails over.
-A standby that has played for 2 s makes a claim that ends no other session, so its listener is listed and counted.
+A standby that has played for 2 s, and still hears from its listener, makes a claim that ends no other session, so its listener is listed and counted.
 
 **What is left.** A ticket must open any server with no control node. So a client that shares one can still have several devices hear, by covers or by taking seats afresh every 10 s; the participant is then listed, once.
 One that opens a new standby every 2 s stays unlisted until its ticket lapses.

@@ -189,7 +189,7 @@ public final class RoomServer implements Machine, CellRecords {
     }
 
     @Override
-    public void mark(List<At> marks, Consumer<List<PresenceLog.Event>> done) {
+    public void mark(List<At> marks, Consumer<List<Standing>> done) {
         List<At> raised = marks.stream()
                 .filter(mark -> mark.generation() > 0 && mark.generation() < Receipt.GENERATION_LIMIT)
                 .toList();
@@ -200,11 +200,10 @@ public final class RoomServer implements Machine, CellRecords {
                         .toList()));
     }
 
-    private PresenceLog.@Nullable Event standing(At mark) {
-        long room = mark.seat().room();
+    private @Nullable Standing standing(At mark) {
         String participant = mark.seat().participant();
-        Assignment found = directory.assignment(room, participant);
-        return found == null ? null : new PresenceLog.Event(room, participant, found.mark(), found.isListed());
+        Assignment found = directory.assignment(mark.seat().room(), participant);
+        return found == null ? null : new Standing(participant, found.isListed(), found.generation(), found.mark());
     }
 
     private static Seat seat(String participant, Assignment assignment) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.uplink.CellRecords.Standing;
 import com.stagecast.relay.control.uplink.PresenceLog.Event;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.directory.DirectoryMessage;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes one page of a room's comings and goings.
@@ -30,6 +32,12 @@ final class PresenceRead {
     private final List<Read.Presence> events = new ArrayList<>();
     private final SortedSet<String> silent = new TreeSet<>();
     private boolean overflowed;
+
+    private record Held(String cell, Standing standing) {
+        Read.Presence asEvent() {
+            return new Read.Presence(standing.participant(), standing.mark(), standing.present(), cell);
+        }
+    }
 
     PresenceRead(CellSurvey survey, long room, long lastRestore, String cursor, Consumer<Read.PresencePage> done) {
         this.survey = survey;
@@ -58,34 +66,40 @@ final class PresenceRead {
         ask(toAll.size() > 1 ? toAll : Map.of(), this::onStanding);
     }
 
-    private void onStanding(List<Read.Presence> standing) {
-        Map<String, List<Read.Presence>> onPage = departures(events);
-        Map<String, List<Read.Presence>> earlier = departures(standing);
-        Map<String, List<Seat.At>> raised = new TreeMap<>();
-        for (Read.Presence seat : standing) {
+    private void onStanding(List<Held> standing) {
+        Map<String, List<Read.Presence>> onPage = departures(events.stream());
+        Map<String, List<Read.Presence>> earlier = departures(standing.stream().map(Held::asEvent));
+        Map<String, List<Seat.At>> toRaise = new TreeMap<>();
+        for (Held held : standing) {
+            Read.Presence seat = held.asEvent();
+            long leftAt = highestElsewhere(onPage, seat);
             // A seat with no claim is raised too: the departure may be forgotten by the time that it is claimed again.
-            long hiddenUpTo =
-                    Math.max(highestElsewhere(onPage, seat), seat.present() ? highestElsewhere(earlier, seat) : 0);
+            long hiddenUpTo = Math.max(leftAt, seat.present() ? highestElsewhere(earlier, seat) : 0);
             if (seat.generation() <= hiddenUpTo) {
-                raised.computeIfAbsent(seat.cell(), _ -> new ArrayList<>()).add(mark(seat, hiddenUpTo + 1));
+                toRaise.computeIfAbsent(seat.cell(), _ -> new ArrayList<>()).add(mark(seat, hiddenUpTo + 1));
+            } else if (held.standing().generation() <= leftAt) {
+                restate(held); // It may have been raised before this reader began, and a list shows no marks.
             }
         }
-        ask(raised, this::finish);
+        ask(toRaise, raised -> {
+            raised.forEach(this::restate); // The next page has these too, but they should not be absent until then.
+            boolean missed = overflowed || from.breaksBefore(next);
+            done.accept(new Read.PresencePage(events, next.toString(), missed, List.copyOf(silent)));
+        });
     }
 
-    /** The next page has the events of the raised marks too, but nobody who stays should be absent until then. */
-    private void finish(List<Read.Presence> raised) {
-        raised.stream().filter(Read.Presence::present).forEach(events::add);
-        done.accept(new Read.PresencePage(
-                events, next.toString(), overflowed || from.breaksBefore(next), List.copyOf(silent)));
+    private void restate(Held held) {
+        if (held.standing().present()) {
+            events.add(held.asEvent());
+        }
     }
 
     /** Asks {@link Question.Marks}, in as many datagrams as it takes. */
-    private void ask(Map<String, List<Seat.At>> marksByCell, Consumer<List<Read.Presence>> then) {
-        List<Map<String, Question<List<Event>>>> questions = new ArrayList<>();
+    private void ask(Map<String, List<Seat.At>> marksByCell, Consumer<List<Held>> then) {
+        List<Map<String, Question<List<Standing>>>> questions = new ArrayList<>();
         marksByCell.forEach((cell, marks) -> DirectoryMessage.inParts(marks)
                 .forEach(part -> questions.add(Map.of(cell, new Question.Marks(room, part)))));
-        List<CellSurvey.Replies<List<Event>>> gathered = new ArrayList<>();
+        List<CellSurvey.Replies<List<Standing>>> gathered = new ArrayList<>();
         if (questions.isEmpty()) {
             then.accept(List.of());
         }
@@ -97,10 +111,10 @@ final class PresenceRead {
         }));
     }
 
-    private List<Read.Presence> standing(List<CellSurvey.Replies<List<Event>>> gathered) {
-        List<Read.Presence> standing = new ArrayList<>();
-        for (CellSurvey.Replies<List<Event>> replies : gathered) {
-            replies.byCell().forEach((cell, seats) -> seats.forEach(seat -> standing.add(inCell(cell, seat))));
+    private List<Held> standing(List<CellSurvey.Replies<List<Standing>>> gathered) {
+        List<Held> standing = new ArrayList<>();
+        for (CellSurvey.Replies<List<Standing>> replies : gathered) {
+            replies.byCell().forEach((cell, seats) -> seats.forEach(seat -> standing.add(new Held(cell, seat))));
             if (replies.byCell().isEmpty()) {
                 silent.addAll(replies.silentCells());
                 replies.silentCells().forEach(cell -> next.putSilent(cell, next.place(cell)));
@@ -109,10 +123,8 @@ final class PresenceRead {
         return standing;
     }
 
-    private static Map<String, List<Read.Presence>> departures(List<Read.Presence> among) {
-        return among.stream()
-                .filter(each -> !each.present())
-                .collect(Collectors.groupingBy(Read.Presence::participant));
+    private static Map<String, List<Read.Presence>> departures(Stream<Read.Presence> among) {
+        return among.filter(each -> !each.present()).collect(Collectors.groupingBy(Read.Presence::participant));
     }
 
     private static long highestElsewhere(Map<String, List<Read.Presence>> departures, Read.Presence seat) {

@@ -15,6 +15,13 @@ public interface CellRecords {
     /** A live voice server. */
     record Server(String name, long listeners, Vitals vitals) {}
 
+    /**
+     * How an assignment stands for presence.
+     *
+     * @param mark the generation of its events, which is no lower than that of its seat
+     */
+    record Standing(String participant, boolean present, long generation, long mark) {}
+
     record Crowd(long room, long listeners) {}
 
     /** Whether this member believes that it speaks for the cell. The other methods are called only then. */
@@ -44,5 +51,5 @@ public interface CellRecords {
     Seat assignment(long room, String participant);
 
     /** Answers {@link Question.Marks} through the log. It does not call back if that fails. */
-    void mark(List<At> marks, Consumer<List<PresenceLog.Event>> done);
+    void mark(List<At> marks, Consumer<List<Standing>> done);
 }

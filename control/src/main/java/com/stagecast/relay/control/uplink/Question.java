@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What the registry asks a cell. Cells report nothing unasked, so the registry's work follows its callers and not the
@@ -94,13 +95,21 @@ public sealed interface Question<R> {
 
         @Override
         public void writeReply(Writer out, Reply reply) {
-            writeEvents(out.varint(reply.era()), reply.page().events());
+            out.varint(reply.era())
+                    .list(
+                            reply.page().events(),
+                            (w, each) -> w.text(each.participant())
+                                    .varint(each.generation())
+                                    .bool(each.present()));
             out.varint(reply.page().next()).bool(reply.page().missed());
         }
 
         @Override
         public Reply readReply(Reader in) {
-            return new Reply(in.varint(), new PresenceLog.Page(readEvents(in, room), in.varint(), in.bool()));
+            long era = in.varint();
+            List<PresenceLog.Event> events = in.list(r -> new PresenceLog.Event(room, r.text(), r.varint(), r.bool()));
+            return new Reply(
+                    era, new PresenceLog.Page(bounded(events, PresenceLog.Event::participant), in.varint(), in.bool()));
         }
     }
 
@@ -108,15 +117,22 @@ public sealed interface Question<R> {
      * Raises the generations of some participants' presence events to these, or with 0 leaves them. The reply says how
      * each who has an assignment then stands.
      */
-    record Marks(long room, List<Seat.At> marks) implements Question<List<PresenceLog.Event>> {
+    record Marks(long room, List<Seat.At> marks) implements Question<List<CellRecords.Standing>> {
         @Override
-        public void writeReply(Writer out, List<PresenceLog.Event> reply) {
-            writeEvents(out, reply);
+        public void writeReply(Writer out, List<CellRecords.Standing> reply) {
+            out.list(
+                    reply,
+                    (w, each) -> w.text(each.participant())
+                            .bool(each.present())
+                            .varint(each.generation())
+                            .varint(each.mark()));
         }
 
         @Override
-        public List<PresenceLog.Event> readReply(Reader in) {
-            return readEvents(in, room);
+        public List<CellRecords.Standing> readReply(Reader in) {
+            return bounded(
+                    in.list(r -> new CellRecords.Standing(r.text(), r.bool(), r.varint(), r.varint())),
+                    CellRecords.Standing::participant);
         }
     }
 
@@ -168,20 +184,11 @@ public sealed interface Question<R> {
         };
     }
 
-    private static void writeEvents(Writer out, List<PresenceLog.Event> events) {
-        out.list(
-                events,
-                (w, each) ->
-                        w.text(each.participant()).varint(each.generation()).bool(each.present()));
-    }
-
     /** Other cells are asked about these, so one that babbles must not get past the bounds. */
-    private static List<PresenceLog.Event> readEvents(Reader in, long room) {
-        List<PresenceLog.Event> events = in.list(r -> new PresenceLog.Event(room, r.text(), r.varint(), r.bool()));
-        if (events.size() > MAX_ITEMS
-                || events.stream().anyMatch(each -> each.participant().length() > Names.MAX_BYTES)) {
-            throw new MalformedException("a reply has too many events, or too long a name");
+    private static <T> List<T> bounded(List<T> items, Function<T, String> name) {
+        if (items.size() > MAX_ITEMS || items.stream().map(name).anyMatch(each -> each.length() > Names.MAX_BYTES)) {
+            throw new MalformedException("a reply has too many items, or too long a name");
         }
-        return events;
+        return items;
     }
 }

@@ -53,8 +53,12 @@ class CellSurveyTest {
 
     private final World world = new World(1);
     private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private ReplicatedState registryState;
     private final NodeContext member = context(NODES.getFirst());
-    private final Registry registry = new Registry(member, state -> new SoloLog(member.env(), state));
+    private final Registry registry = new Registry(member, state -> {
+        registryState = state;
+        return new SoloLog(member.env(), state);
+    });
     private final RoomServer east = new RoomServer(NODES.get(1));
     private final RoomServer west = new RoomServer(NODES.get(2));
     private long room;
@@ -143,6 +147,16 @@ class CellSurveyTest {
     void tellsAReaderOfPresenceOnceThatACellNumbersItsEventsAfresh() {
         String cursor = presence("").cursor();
         east.era++;
+        Read.PresencePage page = presence(cursor);
+
+        assertThat(page.missed()).isTrue();
+        assertThat(presence(page.cursor()).missed()).isFalse();
+    }
+
+    @Test
+    void tellsAReaderOfPresenceOnceThatTheRegistryWasRestored() {
+        String cursor = presence("").cursor();
+        member.env().post(() -> registryState.onRecovered(member.env().wallMs()));
         Read.PresencePage page = presence(cursor);
 
         assertThat(page.missed()).isTrue();
@@ -339,7 +353,7 @@ class CellSurveyTest {
         }
 
         @Override
-        public void mark(List<At> marks, Consumer<List<PresenceLog.Event>> done) {
+        public void mark(List<At> marks, Consumer<List<Standing>> done) {
             done.accept(List.of());
         }
     }

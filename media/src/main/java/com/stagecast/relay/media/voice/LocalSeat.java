@@ -54,5 +54,10 @@ final class LocalSeat extends Seat {
     }
 
     @Override
+    boolean isHeard(long nowNs) {
+        return true;
+    }
+
+    @Override
     void tend(long nowNs) {}
 }

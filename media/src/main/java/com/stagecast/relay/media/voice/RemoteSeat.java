@@ -319,6 +319,11 @@ final class RemoteSeat extends Seat {
     }
 
     @Override
+    boolean isHeard(long nowNs) {
+        return leaseEndNs - nowNs > LEASE_NS - Timing.SECOND;
+    }
+
+    @Override
     boolean plays() {
         return wave != null && wave.plays;
     }

@@ -71,6 +71,9 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     /** Whether it is being sent audio, though it only stands by. */
     abstract boolean plays();
 
+    /** Whether its listener has just shown that it is there, as far as this server has to ask. */
+    abstract boolean isHeard(long nowNs);
+
     /** Called about twice a second. */
     abstract void tend(long nowNs);
 

@@ -112,6 +112,10 @@ final class Seats {
     boolean standBy(Seat seat) {
         setState(seat, Seat.State.STANDING_BY);
         round.add(seat);
+        Seat former = seat.audience.seats.get(seat.participant);
+        if (former != null && former.claim != null && former.generation == seat.generation) {
+            claimAsStandby(seat); // It has dialled its own server again, and stays listed meanwhile.
+        }
         return list(seat);
     }
 
@@ -209,19 +213,24 @@ final class Seats {
         } else {
             seat.tend(nowNs);
             if (seat.state() == Seat.State.STANDING_BY) {
-                listWhilePlaying(seat);
+                listWhilePlaying(seat, nowNs);
             }
         }
     }
 
     /** A client may give up its seat and go on hearing from here. A passing cover is not worth the directory's time. */
-    private void listWhilePlaying(Seat seat) {
+    private void listWhilePlaying(Seat seat, long nowNs) {
         seat.roundsPlayed = (byte) Math.clamp(seat.roundsPlayed + (seat.plays() ? 1 : -1), 0, ROUNDS_TO_LIST_A_STANDBY);
-        if (seat.roundsPlayed == ROUNDS_TO_LIST_A_STANDBY && seat.claim == null) {
-            seat.claim = roster.cover(seat.audience.room, seat.participant, seat.generation, seat);
+        if (seat.roundsPlayed == ROUNDS_TO_LIST_A_STANDBY && seat.claim == null && seat.isHeard(nowNs)) {
+            claimAsStandby(seat);
         } else if (seat.roundsPlayed == 0) {
             unclaim(seat);
         }
+    }
+
+    private void claimAsStandby(Seat seat) {
+        seat.roundsPlayed = ROUNDS_TO_LIST_A_STANDBY;
+        seat.claim = roster.cover(seat.audience.room, seat.participant, seat.generation, seat);
     }
 
     private void unclaim(Seat seat) {

@@ -13,6 +13,7 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.system.cells.Show.Fan;
 import com.stagecast.relay.testing.KnownIssue;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +39,7 @@ class PresenceTest {
             Kind.CUT_FROM_VOICE_SERVERS);
 
     private Show show;
+    private boolean losesPackets;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
@@ -64,6 +65,24 @@ class PresenceTest {
         show.runFor(SECOND);
         assertAllHave(List.of(prompt, slow, late));
         assertThat(prompt.restarts + slow.restarts + late.restarts).isZero();
+    }
+
+    @Test
+    void keepsThemAlsoForAReaderThatBeganAfterTheOlderWasFirstReportedAgain() {
+        show = new Show(Scale.of(2, 2, 100), 1);
+        Roster early = new Roster(show);
+        seat("ann", ONE);
+        Fan newer = seat("ann", TWO);
+        newer.phone.pause();
+        show.runFor(9 * SECOND);
+        early.poll();
+        newer.phone.resume();
+        show.runFor(2 * SECOND);
+        Roster late = new Roster(show);
+        newer.leave();
+        show.runFor(SECOND);
+
+        assertAllHave(List.of(late, early), "ann");
     }
 
     @Test
@@ -157,7 +176,8 @@ class PresenceTest {
     }
 
     private Roster seeAnnLeaveACellWithAFastClock() {
-        show.nodes(Role.VOICE, TWO).forEach(node -> show.cluster.node(node.name()).process().stepWallClock(30_000));
+        show.nodes(Role.VOICE, TWO)
+                .forEach(node -> show.cluster.node(node.name()).process().stepWallClock(30_000));
         Roster roster = new Roster(show);
         seat("ann", TWO).leave();
         show.runFor(SECOND);
@@ -171,9 +191,10 @@ class PresenceTest {
         List<Node> servers = show.nodes(Role.VOICE, cell);
         List<Node> victims = List.of(members, show.leaders(cell), servers, servers.subList(0, 1), show.nodes(cell))
                 .get(random.nextInt(5));
-        if (random.nextInt(4) > 0) {
-            return show.inject(FAULTS.get(random.nextInt(FAULTS.size())), victims)
-                    .undo();
+        Kind kind = random.nextInt(4) > 0 ? FAULTS.get(random.nextInt(FAULTS.size())) : null;
+        losesPackets = kind == Kind.LOSSY;
+        if (kind != null) {
+            return show.inject(kind, victims).undo();
         }
         victims.forEach(victim -> show.cut(
                 victim, members.stream().filter(each -> !each.equals(victim)).toList()));
@@ -190,17 +211,27 @@ class PresenceTest {
         show.cluster.world().after(random.nextLong(20 * MS), random.nextBoolean() ? leaver::leave : leaver.phone::kill);
     }
 
+    /** Through heavy loss a listener may have left one server before the next has its word, and is then only assigned. */
     private void assertListed(List<Fan> fans) {
-        Map<Fan, Seating> before = fans.stream().filter(Fan::hears).collect(Collectors.toMap(fan -> fan, Fan::seat));
+        List<Map.Entry<Fan, Seating>> before = fans.stream()
+                .filter(Fan::hears)
+                .map(fan -> Map.entry(fan, fan.seat()))
+                .toList();
         Read.ListenerPage page = list();
-        before.forEach((fan, seat) -> {
-            if (fan.hears() && seat.equals(fan.seat()) && !page.silentCells().contains(seat.cell())) {
-                assertThat(page.listeners())
-                        .as("%s", seat)
-                        .extracting(Read.Listener::participant)
-                        .contains(fan.name);
+        List<String> listed =
+                page.listeners().stream().map(Read.Listener::participant).toList();
+        for (Map.Entry<Fan, Seating> each : before) {
+            Fan fan = each.getKey();
+            Seating seat = each.getValue();
+            boolean stayed = fan.hears() && fan.machine.state() != ListenerState.ENDED && seat.equals(fan.seat());
+            if (stayed && !page.silentCells().contains(seat.cell()) && !listed.contains(fan.name)) {
+                assertThat(losesPackets).as("%s at %s is unlisted", fan, seat).isTrue();
+                Read.Assignment found = show.cluster.ok(new Read.GetAssignment(ROOM, fan.name));
+                assertThat(found.generation() > 0 || !found.silentCells().isEmpty())
+                        .as("%s", found)
+                        .isTrue();
             }
-        });
+        }
     }
 
     private Read.ListenerPage list() {

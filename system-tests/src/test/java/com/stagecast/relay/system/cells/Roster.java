@@ -12,8 +12,9 @@ final class Roster {
     private final Show show;
     private final Map<String, Read.Presence> known = new HashMap<>();
     private String cursor;
+    private List<String> leftOut;
 
-    /** How often it was told that it had missed something. */
+    /** How often it has had to start again. */
     int restarts;
 
     Roster(Show show) {
@@ -28,7 +29,7 @@ final class Roster {
             Read.PresencePage page = show.cluster.ok(new Read.ListPresence(ROOM, cursor));
             cursor = page.cursor();
             page.events().forEach(this::take);
-            if (page.missed()) {
+            if (page.missed() || !page.silentCells().containsAll(leftOut)) {
                 restarts++;
                 start();
             }
@@ -45,9 +46,9 @@ final class Roster {
     private void start() {
         known.clear();
         cursor = show.cluster.ok(new Read.ListPresence(ROOM, "")).cursor();
-        show.cluster
-                .ok(new Read.ListListeners(ROOM, "", 200))
-                .listeners()
+        Read.ListenerPage list = show.cluster.ok(new Read.ListListeners(ROOM, "", 200));
+        leftOut = list.silentCells();
+        list.listeners()
                 .forEach(each -> take(new Read.Presence(each.participant(), each.generation(), true, each.cell())));
     }
 
