@@ -158,6 +158,7 @@ public enum SpeakMessage {
                     .bool(leased);
         }
 
+        /** An older broker's ends anywhere after the pass. */
         public static Status read(Reader in) {
             return new Status(
                     in.u64(),
@@ -168,11 +169,11 @@ public enum SpeakMessage {
                     optional(in),
                     optional(in),
                     in.bytes(),
-                    in.bool(),
-                    in.varint(),
-                    in.bool(),
-                    in.varint(),
-                    in.bool());
+                    in.remaining() > 0 && in.bool(),
+                    in.remaining() > 0 ? in.varint() : 0,
+                    in.remaining() > 0 && in.bool(),
+                    in.remaining() > 0 ? in.varint() : 0,
+                    in.remaining() == 0 || in.bool());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {
