@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plain RTP from a trusted network. Nothing in a packet proves who sent it, so a speaker first registers its SSRC with
@@ -31,15 +33,75 @@ public final class RtpPort implements Machine {
     private final Map<Integer, Input> bySsrc = new LinkedHashMap<>();
     private long sweepAtNs;
 
-    private static final class Input {
-        final Source source;
+    /** A registration. A repeat gives it a new source, with the new token, and it stays the same session. */
+    private static final class Input implements Session {
         final OpusFilter filter;
+        Source source;
+        Caller caller;
         long heardNs;
 
-        Input(Source source, Env env) {
-            this.source = source;
-            filter = new OpusFilter(source::send, source::skip, env.counters().dropped("ingest_not_audio"));
-            heardNs = env.nowNs();
+        Input(Source first, Caller caller, Env env) {
+            source = first;
+            this.caller = caller;
+            filter = new OpusFilter(this::send, this::skip, env.counters().dropped("ingest_not_audio"));
+        }
+
+        void replaceSource(Source next, Caller itsCaller) {
+            Source former = source;
+            caller.superseded = true;
+            caller = itsCaller;
+            source = next;
+            former.close();
+        }
+
+        private void send(RtpPacket packet) {
+            source.send(packet);
+        }
+
+        private void skip(RtpPacket packet) {
+            source.skip(packet);
+        }
+
+        @Override
+        public Status status() {
+            return source.status();
+        }
+
+        @Override
+        public void renew(Renewed done) {
+            source.renew(done);
+        }
+
+        @Override
+        public void close() {
+            source.close();
+        }
+    }
+
+    /** Whoever made one request to register. A later request hears the rest in its place. */
+    private static final class Caller implements Client {
+        private final Client client;
+        boolean superseded;
+
+        Caller(Client client) {
+            this.client = client;
+        }
+
+        @Override
+        public void onOpened(Session session, String answer) {
+            client.onOpened(session, answer);
+        }
+
+        @Override
+        public void onChanged() {
+            client.onChanged();
+        }
+
+        @Override
+        public void onEnded(@Nullable Reason reason, int retryMs) {
+            if (!superseded) {
+                client.onEnded(reason, retryMs);
+            }
         }
     }
 
@@ -51,19 +113,21 @@ public final class RtpPort implements Machine {
 
     /** Takes packets with this SSRC as the token's speaker. An SSRC that is somebody else's gives {@code REPLACED}. */
     public void register(int ssrc, String token, Client client) {
-        ingest.open(token, (1L << 32) | Integer.toUnsignedLong(ssrc), client, source -> {
+        Caller caller = new Caller(client);
+        ingest.open(token, (1L << 32) | Integer.toUnsignedLong(ssrc), caller, source -> {
             Input former = bySsrc.get(ssrc);
             if (former != null && !former.source.isSameSpeaker(source)) {
                 source.end(Reason.REPLACED, 0);
                 return;
             }
-            Input input = new Input(source, env);
+            Input input = former != null ? former : new Input(source, caller, env);
+            if (former != null) {
+                former.replaceSource(source, caller);
+            }
+            input.heardNs = env.nowNs();
             bySsrc.put(ssrc, input);
             source.whenEnded(() -> bySsrc.remove(ssrc, input));
-            if (former != null) {
-                former.source.close();
-            }
-            client.onOpened(source, "");
+            caller.onOpened(input, "");
         });
     }
 

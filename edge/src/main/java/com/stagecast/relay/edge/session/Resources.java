@@ -12,6 +12,7 @@ public final class Resources {
     private final Env env;
     private final String node;
     private final Map<String, Resource> byName = new HashMap<>();
+    private final Map<Session, Resource> bySession = new HashMap<>();
 
     /** One session, and the status socket that follows it if there is one. */
     public final class Resource {
@@ -47,6 +48,7 @@ public final class Resources {
 
         public void onEnded(@Nullable Reason reason, int retryMs) {
             byName.remove(name);
+            bySession.remove(session);
             if (follower != null) {
                 follower.onEnded(reason, retryMs);
             }
@@ -63,7 +65,12 @@ public final class Resources {
         return name.substring(0, Math.max(0, name.lastIndexOf('.')));
     }
 
+    /** A session that is opened again, as a repeated RTP registration is, keeps its name. */
     public Resource add(Session session, String iceFragment) {
+        return bySession.computeIfAbsent(session, _ -> named(session, iceFragment));
+    }
+
+    private Resource named(Session session, String iceFragment) {
         byte[] secret = new byte[16];
         env.random().nextBytes(secret);
         Resource resource = new Resource(node + "." + HexFormat.of().formatHex(secret), session, iceFragment);

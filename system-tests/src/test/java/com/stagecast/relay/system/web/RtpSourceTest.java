@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -123,6 +124,7 @@ class RtpSourceTest {
         assertHeardWhole();
     }
 
+    /** The first packet leaves together with the second, which follows a skipped number and so does not wait for it. */
     @Test
     void packetsOfPaddingAloneBetweenTheAudioCostNothing() {
         for (int i = 0; i < 50; i++) {
@@ -132,7 +134,8 @@ class RtpSourceTest {
             show.run(10);
         }
 
-        assertHeardWhole();
+        assertThat(heard).containsSequence(sent.subList(1, 50));
+        assertThat(worstDelayNs).isLessThan(100 * MS);
     }
 
     /** The first packet waits for the second, so the two travel together. */
@@ -157,6 +160,24 @@ class RtpSourceTest {
         speak(20);
 
         assertHeardWhole();
+    }
+
+    @Test
+    void aRepeatedRegistrationIsTheSameOneAndEndsWithIt() {
+        Resources resources = new Resources(encoder, "node");
+        Resources.Resource first = resources.add(show.session, "");
+        speak(20);
+        show.edges.on(show.owner).registerRtp(7, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
+        speak(20);
+        assertHeardWhole();
+        assertThat(show.ended).isFalse();
+        assertThat(resources.add(show.session, "")).isSameAs(first);
+
+        first.session().close();
+        speak(20);
+
+        assertThat(heard).hasSize(40);
+        assertThat(show.ended).isTrue();
     }
 
     private void assertHeardWhole() {
