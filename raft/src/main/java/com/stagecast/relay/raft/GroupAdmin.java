@@ -27,6 +27,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 public final class GroupAdmin implements AutoCloseable {
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(5);
     private static final Duration ASK_AGAIN = Duration.ofMillis(200);
+    private static final Duration START_LIMIT = Duration.ofSeconds(20);
     private static final Duration COMMAND_LIMIT = Duration.ofMinutes(2);
 
     private final Group group;
@@ -50,11 +51,14 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** Fails if a member is seen to be at work, even one that the cluster file has dropped. */
     public void requireStopped() throws IOException {
-        for (Standing member : everyStanding()) {
+        List<Standing> answers = everyStanding();
+        for (Standing member : answers) {
             if (member.leads()) {
                 throw new IOException(group.name() + " is running, and " + member.name() + " leads it. A member that "
                         + "is behind needs only to be started. To replace the records, first stop every member");
             }
+        }
+        for (Standing member : answers) {
             if (member.caughtUp()) {
                 throw new IOException(member.name() + " is running. First stop every member of " + group.name());
             }
@@ -63,9 +67,7 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** Makes the cluster file's members the group, and returns when the newcomers have caught up. They must be running. */
     public void setMembers() throws IOException, InterruptedException {
-        List<Standing> answers = everyStanding();
-        List<Member> current = leaderAmong(answers).members();
-        List<String> answering = answers.stream().map(Standing::name).toList();
+        List<Member> current = leaderAmong(everyStanding()).members();
         List<Member> newcomers =
                 members.stream().filter(member -> !current.contains(member)).toList();
         for (Member newcomer : newcomers) {
@@ -74,10 +76,15 @@ public final class GroupAdmin implements AutoCloseable {
                         newcomer.name() + " has another address in " + group.name()
                                 + ", and a member keeps its address. Give the node a new name as well, or see `stagecast records recover`");
             }
-            if (!answering.contains(newcomer.name())) {
-                throw new IOException(newcomer.name() + " does not answer. Start it first");
-            }
         }
+        for (Member newcomer : newcomers) {
+            await(
+                    START_LIMIT,
+                    () -> !ask(List.of(newcomer), Call.STANDING).isEmpty(),
+                    newcomer.name() + " does not answer, and must be started first");
+        }
+        List<Standing> answers = everyStanding();
+        List<String> answering = answers.stream().map(Standing::name).toList();
         if (2 * members.stream().map(Member::name).filter(answering::contains).count() <= members.size()) {
             throw new IOException("too few of the cluster file's members answer to be a majority of " + group.name());
         }
@@ -86,6 +93,7 @@ public final class GroupAdmin implements AutoCloseable {
                 Call.SET_MEMBERS,
                 new Writer().list(members, (out, member) -> member.write(out)).toBytes());
         await(
+                COMMAND_LIMIT,
                 () -> ask(newcomers, Call.STANDING).stream()
                                 .filter(Standing::caughtUp)
                                 .count()
@@ -121,7 +129,7 @@ public final class GroupAdmin implements AutoCloseable {
         List<Member> answering = members.stream()
                 .filter(member -> !census.silent().contains(member.name()))
                 .toList();
-        await(() -> isLed(ask(answering, Call.STOP_WAITING)), group.name() + " still has no leader");
+        await(COMMAND_LIMIT, () -> isLed(ask(answering, Call.STOP_WAITING)), group.name() + " still has no leader");
         return census.silent();
     }
 
@@ -140,10 +148,11 @@ public final class GroupAdmin implements AutoCloseable {
         return new CensusTaker(caller, Impairment.NONE, whom).ask(whom, call, "", STATUS_LIMIT);
     }
 
-    private static void await(BooleanSupplier done, String otherwise) throws IOException, InterruptedException {
+    private static void await(Duration limit, BooleanSupplier done, String otherwise)
+            throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         while (!done.getAsBoolean()) {
-            if (System.nanoTime() - startNs > COMMAND_LIMIT.toNanos()) {
+            if (System.nanoTime() - startNs > limit.toNanos()) {
                 throw new IOException(otherwise + "; `stagecast records status` says what the members wait for");
             }
             Thread.sleep(ASK_AGAIN);

@@ -37,7 +37,6 @@ class OperatorTest {
             group.seeds.set(2, TestGroup.newMember("new"));
             group.start("new");
             group.leader();
-            TestGroup.await("all to answer", () -> group.status().size() == 3);
             group.setMembers();
             group.awaitReady();
             group.write("second");
