@@ -11,7 +11,9 @@ import com.stagecast.relay.control.registry.state.Result;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -37,6 +39,7 @@ final class Calls {
     static final long WRITE_TIMEOUT_NS = 4500 * Timing.MS; // a hand-off may have to depose a broker first
 
     private final Env env;
+    private final ClusterClock clock;
     private final RegistryState state;
     private final Voters voters;
     private final Franchise franchise;
@@ -92,6 +95,7 @@ final class Calls {
 
     Calls(
             Env env,
+            ClusterClock clock,
             RegistryState state,
             Voters voters,
             Franchise franchise,
@@ -100,6 +104,7 @@ final class Calls {
             Leader leader) {
         this.survey = survey;
         this.env = env;
+        this.clock = clock;
         this.state = state;
         this.voters = voters;
         this.franchise = franchise;
@@ -111,7 +116,7 @@ final class Calls {
         UUID id = requestId.isEmpty()
                 ? new UUID(env.random().nextLong(), env.random().nextLong())
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
-        Command.Call call = new Command.Call(env.random().nextLong(), id, env.wallMs(), write);
+        Command.Call call = new Command.Call(env.random().nextLong(), id, dateOf(write), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
         if (write instanceof Write.AssignCells assign) {
             judge(open, () -> assign(assign, open));
@@ -120,6 +125,16 @@ final class Calls {
         } else {
             open(open);
         }
+    }
+
+    /** A removal is later than the last of the same participant, or it would not end the session that came between. */
+    private long dateOf(Write<?> write) {
+        if (write instanceof Write.RemoveParticipant(String name, String participant)
+                && state.catalog().room(name) instanceof Room room
+                && state.catalog().removedParticipant(room.id(), participant) instanceof RemovedParticipant earlier) {
+            return Math.max(clock.nowMs(), earlier.atMs() + 1);
+        }
+        return clock.nowMs();
     }
 
     private void judge(Open open, Runnable judgement) {

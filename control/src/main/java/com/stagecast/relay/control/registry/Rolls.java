@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
@@ -32,6 +33,7 @@ final class Rolls {
     private static final int MAX_PROPOSALS = 512;
 
     private final Env env;
+    private final ClusterClock clock;
     private final Catalog catalog;
     private final ConnectedSpeakers recorded;
     private final Map<String, Run> runs = new HashMap<>();
@@ -58,8 +60,9 @@ final class Rolls {
         }
     }
 
-    Rolls(Env env, Catalog catalog, ConnectedSpeakers recorded) {
+    Rolls(Env env, ClusterClock clock, Catalog catalog, ConnectedSpeakers recorded) {
         this.env = env;
+        this.clock = clock;
         this.catalog = catalog;
         this.recorded = recorded;
     }
@@ -163,7 +166,7 @@ final class Rolls {
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         sightings.entrySet().removeIf(each -> each.getValue().untilNs() < nowNs && isOver(each));
         if (leading) {
-            long wallMs = env.wallMs();
+            long wallMs = clock.nowMs();
             Stream<Command> lost = recorded.all()
                     .filter(speaker -> !sightings.containsKey(speaker) && isOverseen(speaker))
                     .map(speaker -> new Command.Attend(speaker, false, wallMs));

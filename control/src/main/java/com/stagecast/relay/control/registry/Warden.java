@@ -6,6 +6,7 @@ import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -29,6 +30,7 @@ final class Warden {
     private static final long REBALANCE_NS = 30 * Timing.SECOND;
 
     private final Env env;
+    private final ClusterClock clock;
     private final Catalog catalog;
     private final Placement placement;
     private final BrokerWatch brokers;
@@ -53,6 +55,7 @@ final class Warden {
 
     Warden(
             Env env,
+            ClusterClock clock,
             RegistryState state,
             BrokerWatch brokers,
             Voters voters,
@@ -60,6 +63,7 @@ final class Warden {
             Rolls rolls,
             Proposer proposer) {
         this.env = env;
+        this.clock = clock;
         this.catalog = state.catalog();
         this.placement = state.placement();
         this.brokers = brokers;
@@ -143,7 +147,7 @@ final class Warden {
         return first
                 && isUnwanted(slot)
                 && catalog.slots().stream().allMatch(each -> brokers.steadyNs(each.broker()) >= STEADY_NS)
-                && ((draining && env.wallMs() >= holder.drainByMs()) || !rolls.hasHolderToItself(slot));
+                && ((draining && clock.nowMs() >= holder.drainByMs()) || !rolls.hasHolderToItself(slot));
     }
 
     private boolean isUnwanted(Slot slot) {

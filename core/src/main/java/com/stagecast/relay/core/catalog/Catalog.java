@@ -164,7 +164,16 @@ public final class Catalog {
     /** Whether a removal bars the participant's token that was issued at this time. */
     public boolean isRemoved(long room, String participant, long issuedAtMs) {
         RemovedParticipant removed = removedParticipant(room, participant);
-        return removed != null && removed.bars(issuedAtMs);
+        return removed != null && issuedAtMs < removed.admitsFromMs();
+    }
+
+    /**
+     * The oldest date of a token that no removal bars so far. A session that is dated so when it is admitted is ended
+     * by any later removal, whatever the clocks that dated its token and that removal.
+     */
+    public long admitsFromMs(long room, String participant) {
+        RemovedParticipant removed = removedParticipant(room, participant);
+        return removed == null ? 0 : removed.admitsFromMs();
     }
 
     public Collection<RemovedParticipant> removedParticipants() {

@@ -11,8 +11,8 @@ public record RemovedParticipant(long room, String participant, long atMs) imple
     }
 
     /** The issuer's clock may be ahead by the leeway, so a token dated that much later may have been minted before. */
-    boolean bars(long issuedAtMs) {
-        return issuedAtMs <= atMs + Claims.LEEWAY_MS;
+    long admitsFromMs() {
+        return atMs + Claims.LEEWAY_MS + 1;
     }
 
     static String key(long room, String participant) {

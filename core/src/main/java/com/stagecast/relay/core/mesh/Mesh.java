@@ -54,6 +54,7 @@ public final class Mesh implements Machine {
     private final Handshakes handshakes;
     private final Vetting vetting;
     private final CatalogFeed feed;
+    private final ClusterClock clock;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
     private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
     private final Map<Peer, Link> links = new LinkedHashMap<>();
@@ -84,6 +85,7 @@ public final class Mesh implements Machine {
         this.role = role;
         handshakes = new Handshakes(context, role, this::onArrival);
         feed = new CatalogFeed(context, role, links.values());
+        clock = new ClusterClock(env, context.self().name(), role, feed.catalog());
         feed.watch(change -> nodesChanged |= change.touchesNodes());
         on(Topic.PING, this::onPing);
         on(Topic.PONG, this::onPong);
@@ -98,6 +100,10 @@ public final class Mesh implements Machine {
 
     public CatalogFeed feed() {
         return feed;
+    }
+
+    public ClusterClock clock() {
+        return clock;
     }
 
     public void on(Topic topic, Handler handler) {
@@ -264,6 +270,7 @@ public final class Mesh implements Machine {
         saidCaughtUp = catalog().hasCaughtUp();
         saidBehind = catalog().isBehind();
         handshakes.expire();
+        clock.settle();
         List<Node> sought = membersToSeek();
         if (nodesChanged || !sought.equals(soughtMembers)) {
             nodesChanged = false;
@@ -370,7 +377,8 @@ public final class Mesh implements Machine {
     }
 
     private void onPing(Link link, Reader in) {
-        link.send(out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000));
+        out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000);
+        link.send(clock.tell(link, out));
         feed.onClaim(link, in.varint());
         link.runs(in.text());
         link.claimsCaughtUp(in.bool());
@@ -378,7 +386,9 @@ public final class Mesh implements Machine {
     }
 
     private void onPong(Link link, Reader in) {
-        link.clock().onAnswer(in.varint(), in.varint(), env.nowNs());
+        long askedNs = in.varint();
+        link.clock().onAnswer(askedNs, in.varint(), env.nowNs());
+        clock.onAnswer(link, askedNs, in);
         link.answers().onAnswer();
     }
 }

@@ -62,6 +62,10 @@ public final class Broker implements Machine {
         mesh.on(Topic.CENSUS, census::onMessage);
     }
 
+    public Mesh mesh() {
+        return mesh;
+    }
+
     public Catalog catalog() {
         return mesh.catalog();
     }

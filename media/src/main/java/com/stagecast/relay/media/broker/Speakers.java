@@ -133,8 +133,15 @@ final class Speakers implements Guests {
                 refuse(session, inDoubt ? Reason.UNAVAILABLE : reason);
             }
             case Bearer.Admitted(long room, Claims claims) ->
-                connect(session, hello, room, claims, check.isSureOfRoom());
+                connect(session, hello, room, dated(room, claims), check.isSureOfRoom());
         }
+    }
+
+    /** With no lease this broker may lack a removal that the token came after, so then the token's own date stands. */
+    private Claims dated(long room, Claims claims) {
+        long datedMs =
+                lease.isHeld(env.nowNs()) ? catalog.admitsFromMs(room, claims.participant()) : claims.issuedAtMs();
+        return new Claims(claims.participant(), claims.room(), claims.access(), datedMs, claims.expiresAtMs());
     }
 
     @Override

@@ -163,7 +163,8 @@ final class Admission {
         Claims claims = admitted.claims();
         Receipt shown = checked.receipt();
         Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
-        Pass pass = new Pass(admitted.room(), claims.participant(), 0, claims.issuedAtMs(), checked.token());
+        long datedMs = catalog.admitsFromMs(admitted.room(), claims.participant());
+        Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, checked.token());
         Reason objection = rules.objection(pass);
         if (objection != null || seats.isFull()) {
             return objection != null ? objection : Reason.OVERLOADED;

@@ -9,8 +9,8 @@ import com.stagecast.relay.protocol.wire.Writer;
  * Who was admitted to which room. It is what a ticket holds, so any server of the cell can seat its bearer unaided.
  *
  * @param generation of the assignment that the directory committed, or 0 until it has
- * @param issuedAtMs of the token that was shown, which the time of a removal is compared with
- * @param token the digest of that token, which receipts name
+ * @param issuedAtMs the oldest date of a token that would have been admitted then, so any later removal bars it
+ * @param token the digest of the token that was shown, which receipts name
  */
 record Pass(long room, String participant, long generation, long issuedAtMs, long token) {
     Seat.At assignment() {

@@ -4,24 +4,28 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.wire.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** What the catalog says about who may sit on this server. */
 final class Rules {
     private final Catalog catalog;
+    private final ClusterClock clock;
     private final Node seed;
 
-    Rules(Catalog catalog, Node seed) {
+    Rules(Catalog catalog, ClusterClock clock, Node seed) {
+        this.clock = clock;
         this.catalog = catalog;
         this.seed = seed;
     }
 
-    /** The Unix time by which this server or its cell must be empty, or 0 if neither is draining. */
+    /** The time on this host's wall clock by which this server or its cell must be empty, or 0 if neither is draining. */
     long drainByMs() {
         long nodeMs = self().drainByMs();
         long cellMs = cellDrainByMs();
-        return nodeMs == 0 || cellMs == 0 ? Math.max(nodeMs, cellMs) : Math.min(nodeMs, cellMs);
+        long byMs = nodeMs == 0 || cellMs == 0 ? Math.max(nodeMs, cellMs) : Math.min(nodeMs, cellMs);
+        return byMs == 0 ? 0 : clock.toWallMs(byMs);
     }
 
     /** Whether the room's listeners have to go to another cell. */

@@ -50,7 +50,7 @@ public final class VoiceServer implements Machine {
         fanOut = new FanOut(env, pace);
         threadPace = new ThreadPace(pace);
         audiences = new Audiences(env, mesh, fanOut, new Wards(env, absences));
-        Rules rules = new Rules(mesh.catalog(), context.self());
+        Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
         seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences));
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace);
         door = new Door(context, mesh, roster.peers());

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Says when a drained node's process should end. A process that was started into a drain stays, idle, so that it can be
@@ -17,11 +18,12 @@ final class Departure {
     private static final long GOODBYES_MS = 600;
 
     private final String name;
-    private final long startedMs;
+    private final LongSupplier startedMs;
     private final Counter onAir;
     private long inheritedDeadlineMs = UNKNOWN;
 
-    Departure(String name, long startedMs, Counter onAir) {
+    /** Its times are those of the cluster's clock, which a process has yet to learn when it starts. */
+    Departure(String name, LongSupplier startedMs, Counter onAir) {
         this.onAir = onAir;
         this.startedMs = startedMs;
         this.name = name;
@@ -33,7 +35,7 @@ final class Departure {
     }
 
     /** To be asked often, from the node's start on, and on the catalog's thread. */
-    boolean isDue(Catalog catalog, long wallMs) {
+    boolean isDue(Catalog catalog, long nowMs) {
         Node self = catalog.node(name);
         if (!catalog.hasCaughtUp() || self == null) {
             return false;
@@ -42,9 +44,9 @@ final class Departure {
             inheritedDeadlineMs = self.drainByMs();
         }
         // The first catalog may be a stale one, after which a drain from long ago would look new.
-        return self.drainByMs() > startedMs
+        return self.drainByMs() > startedMs.getAsLong()
                 && self.drainByMs() != inheritedDeadlineMs
-                && wallMs >= self.drainByMs() + GOODBYES_MS
+                && nowMs >= self.drainByMs() + GOODBYES_MS
                 // A speaker may have come in, or been given the floor, after the drain was accepted.
                 && onAir.value() == 0
                 // With no other broker to take its slot, leaving would cost a lane.

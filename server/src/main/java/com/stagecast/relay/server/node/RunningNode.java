@@ -4,11 +4,11 @@ import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
@@ -24,6 +24,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.raft.RaftMember;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.canary.Canary;
@@ -140,14 +141,14 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER ->
                     watchDrain(
-                            role, loop, run(role, loop, Broker::new).machine().catalog());
+                            role, loop, run(role, loop, Broker::new).machine().mesh());
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
                     warmUp(loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
-                    watchDrain(role, loop, voice.machine().mesh().catalog());
+                    watchDrain(role, loop, voice.machine().mesh());
                     serveEdges(loop, voice);
                     startCanary(voice);
                 }
@@ -173,15 +174,17 @@ public final class RunningNode implements AutoCloseable {
     }
 
     /** A voice server that is a broker too watches on its voice thread, where the edge counts its speakers. */
-    private void watchDrain(Role role, MachineLoop loop, Catalog catalog) {
+    private void watchDrain(Role role, MachineLoop loop, Mesh mesh) {
         if (!Departure.isPossibleFor(config.node())
                 || (role == Role.BROKER && config.node().has(Role.VOICE))) {
             return;
         }
         Counter onAir = loop.counters().get(Vitals.ON_AIR_GAUGE);
-        Departure departure = new Departure(config.name(), loop.wallMs(), onAir);
+        long startedNs = loop.nowNs();
+        Departure departure = new Departure(
+                config.name(), () -> mesh.clock().nowMs() - (loop.nowNs() - startedNs) / Timing.MS, onAir);
         Runnable look = () -> {
-            if (departure.isDue(catalog, loop.wallMs())) {
+            if (departure.isDue(mesh.catalog(), mesh.clock().nowMs())) {
                 drained.complete(null);
             }
         };

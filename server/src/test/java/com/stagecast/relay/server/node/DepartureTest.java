@@ -20,7 +20,7 @@ class DepartureTest {
 
     private final Catalog catalog = new Catalog(List.of(node(0, Role.BROKER)));
     private final Counter onAir = new Counters().get("on_air");
-    private final Departure departure = new Departure("self", STARTED_MS, onAir);
+    private final Departure departure = new Departure("self", () -> STARTED_MS, onAir);
 
     @Test
     void isDueWithinASecondOfTheDeadlineAndNotBefore() {

@@ -7,7 +7,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
@@ -122,6 +125,13 @@ final class Show {
         runFor(3 * SECOND);
         assertThat(fans).allMatch(Fan::hears);
         return fans;
+    }
+
+    /** Calls one member of the registry. The list gets its answer. */
+    <A> List<Answer<A>> send(SimNode member, String key, Request<A> request) {
+        List<Answer<A>> answers = new ArrayList<>();
+        member.process().post(() -> member.machine(Operations.class).call(key, request, answers::add));
+        return answers;
     }
 
     void runFor(long durationNs) {

@@ -1,0 +1,100 @@
+package com.stagecast.relay.core.mesh;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * The time of day by which the catalog's dates are written and read, so that no one host's wall clock decides them. At
+ * a member of the registry it is the median of its own wall clock and its neighbours'. It goes on from there the way
+ * the catalog does, and runs on by the monotonic clock while no source is heard.
+ */
+public final class ClusterClock {
+    /** The fewest clocks among which a wrong one is outvoted. */
+    private static final int ENOUGH_CLOCKS = 3;
+
+    private static final long UNKNOWN = 0;
+
+    private final Env env;
+    private final String self;
+    private final Role role;
+    private final Catalog catalog;
+
+    /** By node, since the roles of one share a clock. */
+    private final Map<String, Reading> readings = new HashMap<>();
+
+    private long offsetMs;
+    private boolean known;
+
+    private record Reading(Link link, long offsetMs) {}
+
+    ClusterClock(Env env, String self, Role role, Catalog catalog) {
+        this.env = env;
+        this.self = self;
+        this.role = role;
+        this.catalog = catalog;
+    }
+
+    /** Unix time. It is this host's own until anything better is known. */
+    public long nowMs() {
+        return known ? monotonicMs() + offsetMs : env.wallMs();
+    }
+
+    /** What this host's wall clock will show at a time of this clock. */
+    public long toWallMs(long atMs) {
+        return atMs - nowMs() + env.wallMs();
+    }
+
+    /** Appends to the answer to a ping what its reader goes by. */
+    Writer tell(Link to, Writer out) {
+        return out.u64(to.role() == Role.REGISTRY ? env.wallMs() : known ? nowMs() : UNKNOWN);
+    }
+
+    /** An answer that has waited, as behind a pause, tells a time that is long gone. */
+    void onAnswer(Link from, long askedNs, Reader in) {
+        long toldMs = in.u64();
+        boolean counts = role == Role.REGISTRY
+                ? !from.node().equals(self)
+                : from.role() != role && Topology.follows(role, from.role());
+        if (counts && toldMs != UNKNOWN && env.nowNs() - askedNs < Link.DOWN_AFTER_NS) {
+            readings.put(from.node(), new Reading(from, toldMs - monotonicMs()));
+            if (!known) {
+                settle();
+            }
+        }
+    }
+
+    /** With too few to ask it keeps the time that it has. Between two in the middle its own clock decides. */
+    void settle() {
+        readings.values().removeIf(reading -> !reading.link().isUp());
+        long ownMs = env.wallMs() - monotonicMs();
+        long[] all = LongStream.concat(
+                        role == Role.REGISTRY ? LongStream.of(ownMs) : LongStream.empty(),
+                        readings.values().stream().mapToLong(Reading::offsetMs))
+                .sorted()
+                .toArray();
+        if (all.length > 0 && (role != Role.REGISTRY || all.length >= clocksNeeded())) {
+            long lowerMs = all[(all.length - 1) / 2];
+            long upperMs = all[all.length / 2];
+            offsetMs = Math.clamp(ownMs, lowerMs, upperMs);
+            known = true;
+        }
+    }
+
+    private long clocksNeeded() {
+        return catalog.nodes().stream()
+                .filter(node -> node.has(Role.REGISTRY) || node.has(Role.BROKER) || node.has(Role.DIRECTORY))
+                .limit(ENOUGH_CLOCKS)
+                .count();
+    }
+
+    private long monotonicMs() {
+        return env.nowNs() / Timing.MS;
+    }
+}
