@@ -38,6 +38,9 @@ export function describeWait(cause: RelayError): string {
   return WAITS[cause.reason] ?? usual;
 }
 
+export const PLAYS_ON =
+  "You still hear the room, but no server can tell this page who speaks. Keep it open: it keeps trying.";
+
 export function describeMove(from: string, to: string): string {
   return `A server went away, so you were moved from ${from} to ${to}. There is nothing that you need to do.`;
 }

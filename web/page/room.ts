@@ -2,7 +2,7 @@ import { type ConnectionState, Listener, type Options, RelayError, type Status }
 import { Backstage, type Pass } from "./backstage.js";
 import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
-import { describeMove, describeProblem, describeWait } from "./messages.js";
+import { describeMove, describeProblem, describeWait, PLAYS_ON } from "./messages.js";
 import { Turn } from "./turn.js";
 
 const STATES: Record<ConnectionState, string> = {
@@ -20,7 +20,10 @@ const nameInput = element<HTMLInputElement>("name");
 let backstage: Backstage | undefined;
 let listener: Listener | undefined;
 let turn: Turn | undefined;
-let busy = false;
+/** The buttons whose press is still at work. */
+const busy = new Set<string>();
+/** Ends when the visitor goes to another page, from which the browser may bring this one back as it was. */
+let visit = new AbortController();
 /** Why the last attempt to connect failed. */
 let setback: RelayError | undefined;
 let move = { text: "", untilMs: 0 };
@@ -38,9 +41,10 @@ function render(): void {
   const client = turn?.speaker ?? listener;
   const status = client?.status;
   const onAir = status?.onAir === true;
-  const state = client?.state ?? (busy ? "connecting" : "ended");
+  const state = client?.state ?? (busy.size > 0 ? "connecting" : "ended");
   document.body.classList.toggle("on-air", onAir);
   show("speaker", describeFloor(state, status));
+  show("microphone", turn ? "Your microphone is open." : "");
   show("notice", describeNotice(state, status));
   show("listen", listener ? "Stop listening" : "Listen");
   show("speak", turn ? "Leave the floor" : "Take the floor");
@@ -57,19 +61,21 @@ function render(): void {
 
 function describeFloor(state: ConnectionState, status: Status | undefined): string {
   if (state === "ended") return "Press Listen";
-  if (!status) return turn ? "You are not on air" : "…";
+  if (!status) return turn ? "You may be on air" : "…";
   if (status.onAir) return "You are on air";
   if (turn) return status.speaker === status.participant ? "You are not on air" : "Waiting for the floor…";
-  return backstage?.nameOf(status.speaker) || "Nobody";
+  const name = backstage?.nameOf(status.speaker) || "Nobody";
+  return status.speakerState === "lost" ? `${name} (not connected)` : name;
 }
 
 function describeNotice(state: ConnectionState, status: Status | undefined): string {
   if (state === "ended") return "";
+  if (!status && !turn && listener?.playsOn) return PLAYS_ON;
   if (!status) return setback ? describeWait(setback) : "";
   if (turn && !status.onAir) {
     return status.speaker === status.participant
       ? "You have the floor, but your audio does not reach the room. Wait: your microphone goes on air as soon as it can."
-      : "Your microphone is open, and goes on air as soon as you are given the floor. Press Leave the floor to close it.";
+      : "You go on air as soon as you are given the floor. Press Leave the floor to close your microphone.";
   }
   return performance.now() < move.untilMs ? move.text : "";
 }
@@ -112,41 +118,51 @@ function stopListening(): void {
   heard.watch(undefined);
 }
 
-async function speak(through: Backstage): Promise<void> {
+async function speak(through: Backstage, asked: AbortSignal): Promise<void> {
   const pass = await enter(through);
+  if (asked.aborted) return;
   const stream = await navigator.mediaDevices.getUserMedia({ audio: true }).catch(() => {
     throw new RelayError("no_microphone");
   });
+  if (asked.aborted) {
+    for (const track of stream.getTracks()) track.stop();
+    return;
+  }
   const onLost = (why: string) => {
     show("problem", why);
     stopSpeaking();
   };
-  turn = new Turn(stream, through, pass, { ...watch(stopSpeaking), onLost });
+  const own = new Turn(stream, through, pass, { ...watch(stopSpeaking), onLost });
+  turn = own;
   spoken.watch(stream);
   render();
-  await turn.takeFloor().catch((error) => {
-    stopSpeaking();
-    throw error;
-  });
+  own.takeFloor().catch((error) => turn === own && onLost(describeProblem(error)));
 }
 
 function stopSpeaking(): void {
   turn?.close();
   turn = undefined;
   spoken.watch(undefined);
+  render();
 }
 
-/** Buttons stay enabled while they work, so that they keep the keyboard's focus. Stopping never has to wait. */
-function onPress(id: string, isOn: () => unknown, start: () => Promise<void>, stop: () => void): void {
-  element(id).onclick = async () => {
+/**
+ * Buttons stay enabled while they work, so that they keep the keyboard's focus. Stopping never has to wait, and neither
+ * a double click nor a key that is held starts again what it has just stopped.
+ */
+function onPress(id: string, isOn: () => unknown, start: (asked: AbortSignal) => Promise<void>, stop: () => void) {
+  element(id).onkeydown = (event) => {
+    if (event.repeat && event.key === "Enter") event.preventDefault();
+  };
+  element(id).onclick = async ({ detail: clicks }) => {
     show("problem", "");
     if (isOn()) {
       stop();
-    } else if (!busy) {
-      busy = true;
+    } else if (!busy.has(id) && clicks <= 1) {
+      busy.add(id);
       render();
-      await start().catch((error) => show("problem", describeProblem(error)));
-      busy = false;
+      await start(visit.signal).catch((error) => show("problem", describeProblem(error)));
+      busy.delete(id);
     }
     render();
   };
@@ -155,7 +171,8 @@ function onPress(id: string, isOn: () => unknown, start: () => Promise<void>, st
 function open(): void {
   const { token, room, role } = readInvitation(location.hash.slice(1));
   const find = async () => {
-    backstage ??= await Backstage.find(token);
+    const found = backstage ?? (await Backstage.find(token));
+    backstage ??= found;
     element("name-field").hidden = !backstage.exists;
     return backstage;
   };
@@ -171,7 +188,7 @@ function open(): void {
   onPress(
     "speak",
     () => turn,
-    () => find().then(speak),
+    (asked) => find().then((through) => speak(through, asked)),
     stopSpeaking,
   );
   // Now, so that the other servers are known if this one is gone by the first press.
@@ -181,7 +198,11 @@ function open(): void {
 nameInput.onkeydown = ({ key, isComposing }) => {
   if (key === "Enter" && !isComposing && !listener) element("listen").click();
 };
-addEventListener("pagehide", stopSpeaking);
+addEventListener("pagehide", () => {
+  visit.abort();
+  visit = new AbortController();
+  stopSpeaking();
+});
 addEventListener("hashchange", () => location.reload());
 
 setInterval(() => {

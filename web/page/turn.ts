@@ -4,6 +4,9 @@ import type { Backstage, Pass } from "./backstage.js";
 /** A speaker who connects again yields to their own last connection too, but for 300 ms at most. */
 const YIELDS_TO_ANOTHER_MS = 1500;
 
+/** A failover takes less. Somebody who has been cut off for longer may have stopped minding the microphone. */
+const CUT_OFF_MS = 15_000;
+
 export interface TurnEvents extends Pick<Options, "onState" | "onStatus"> {
   /** The turn cannot go on, and should be closed. */
   onLost(why: string): void;
@@ -15,6 +18,9 @@ export class Turn {
   /** The newest grant known to be ours, or 0. */
   #grant = 0;
   #yieldingSinceMs: number | undefined;
+  /** On the wall clock, which goes on while the device sleeps. */
+  #toldAtMs = Infinity;
+  readonly #watchdog = setInterval(() => this.#watch(), 250);
   #closed = false;
 
   constructor(
@@ -33,14 +39,22 @@ export class Turn {
 
   close(): void {
     this.#closed = true;
+    clearInterval(this.#watchdog);
     this.speaker.close();
     for (const track of this.stream.getTracks()) track.stop();
     void this.backstage.release(this.pass, this.#grant);
   }
 
+  #watch(): void {
+    if (Date.now() - this.#toldAtMs > CUT_OFF_MS) {
+      this.events.onLost("The connection was lost, so your microphone is off. To speak again, press Take the floor.");
+    }
+  }
+
   /** Grants are compared, since a floor that is taken again at once may never show as ours. */
   #onStatus(status: Status): void {
     const nowMs = performance.now();
+    this.#toldAtMs = Date.now();
     this.#yieldingSinceMs = status.yielding ? (this.#yieldingSinceMs ?? nowMs) : undefined;
     if (status.speaker === status.participant) this.#grant = Math.max(this.#grant, status.grant);
     if (this.#grant > 0 && status.grant > this.#grant) {

@@ -1,5 +1,6 @@
-export type { ConnectionState, Options, Transport } from "./keeper.js";
+export type { ConnectionState, Options } from "./keeper.js";
 export type { Status } from "./line.js";
 export { Listener, type ListenerOptions } from "./listener.js";
 export { RelayError } from "./relay-error.js";
 export { Speaker } from "./speaker.js";
+export type { Transport } from "./transports.js";

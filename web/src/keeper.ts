@@ -2,9 +2,9 @@ import type { Status } from "./line.js";
 import { Link } from "./link.js";
 import { notify } from "./notify.js";
 import { RelayError } from "./relay-error.js";
+import { type Transport, Transports } from "./transports.js";
 
 export type ConnectionState = "connecting" | "connected" | "reconnecting" | "ended";
-export type Transport = "webrtc" | "websocket";
 
 export interface Options {
   /** The base URL of any voice node, or of a load balancer. Several are tried in turn. */
@@ -18,27 +18,28 @@ export interface Options {
   onStatus?(status: Status): void;
 }
 
-/** A dead server's listeners come back spread over this long, while its standbys carry them. */
-const SPREAD_MS = 3000;
 const FIRST_RETRY_MS = 100;
 const LONGEST_RETRY_MS = 5000;
 
 /** Keeps a client connected. It makes a new link before it breaks an old one that still plays. */
 export abstract class Keeper {
   #state: ConnectionState = "connecting";
-  #transport: Transport;
-  #webRtcHasWorked = false;
+  readonly #transports: Transports;
   #current: Link | undefined;
   #next: Link | undefined;
   /** The token that was admitted, and the newest receipt for it. */
   #admitted: { token: string; receipt?: string } | undefined;
 
-  protected constructor(private readonly options: Options) {
+  /** A client that is asked to move, or that its standby carries, connects again within `spreadMs`. */
+  protected constructor(
+    private readonly options: Options,
+    private readonly spreadMs: number,
+  ) {
     const urls = [options.url].flat();
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new TypeError(`url must be one or more http(s) URLs, not "${options.url}"`);
     }
-    this.#transport = options.transport ?? "webrtc";
+    this.#transports = new Transports(options.transport, urls.length);
     queueMicrotask(() => void this.#run());
   }
 
@@ -47,7 +48,7 @@ export abstract class Keeper {
   }
 
   get transport(): Transport {
-    return this.#transport;
+    return this.#transports.next;
   }
 
   /** Undefined unless connected, since what a lost server said last may no longer hold. */
@@ -65,6 +66,9 @@ export abstract class Keeper {
 
   /** Resolves when audio can flow. `base` ends in `/v1/`. */
   protected abstract dial(link: Link, transport: Transport, base: URL, token: string): Promise<void>;
+
+  /** Called with each status of the current link, before the application is. */
+  protected onStatus(_link: Link, _status: Status): void {}
 
   /** Called with each link that becomes the current one, and with none at the end. */
   protected onLink(_link: Link | undefined): void {}
@@ -89,17 +93,18 @@ export abstract class Keeper {
       if (trouble.blamesToken && this.#current?.stillPlays) await this.#current.silent;
       // A room that was made a moment ago may not have reached this server yet.
       const missing = trouble.reason === "no_such_room" && failures >= 3;
-      if (trouble.isFinal || missing || this.#isEnded()) return this.#end(trouble);
+      const turned = refusal !== undefined && this.#transports.turnsFrom(refusal);
+      if ((trouble.isFinal && !turned) || missing || this.#isEnded()) return this.#end(trouble);
 
       failures = refusal ? failures + 1 : 0;
       elsewhere = elsewhere ? undefined : trouble.elsewhere;
       // An old link that still plays gets one quiet attempt at each URL.
       const covered = this.#current?.stillPlays === true && failures <= urls.length;
       if (!covered) this.#setState(this.#current ? "reconnecting" : "connecting", trouble);
-      if (trouble.reason === "udp_blocked" && !this.options.transport && !this.#webRtcHasWorked) {
-        this.#transport = "websocket";
-      } else if (!elsewhere) {
-        const spreadMs = covered && !refusal ? SPREAD_MS : Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
+      const fellBack = turned && this.transport === "websocket";
+      if (!fellBack && !elsewhere) {
+        const backOffMs = Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
+        const spreadMs = covered && !refusal ? this.spreadMs : backOffMs;
         await new Promise((resolve) => setTimeout(resolve, trouble.retryMs + Math.random() * spreadMs));
       }
     }
@@ -113,7 +118,7 @@ export abstract class Keeper {
       const token = this.#admitted?.token ?? (typeof given === "string" ? given : await given());
       const receipt = this.#admitted?.receipt;
       const base = new URL(`${url.replace(/\/$/, "")}/v1/`);
-      await this.dial(link, this.#transport, base, receipt ? `${token}~${receipt}` : token);
+      await this.dial(link, this.transport, base, receipt ? `${token}~${receipt}` : token);
       this.#admitted ??= { token };
       return undefined;
     };
@@ -129,7 +134,7 @@ export abstract class Keeper {
     if (this.#isEnded()) return;
     this.#current?.close();
     this.#current = link;
-    this.#webRtcHasWorked ||= this.#transport === "webrtc";
+    this.#transports.onConnected();
     this.onLink(link);
     this.#setState("connected");
     this.#report(link);
@@ -137,7 +142,9 @@ export abstract class Keeper {
 
   #report(link: Link): void {
     const { status } = link;
-    if (link === this.#current && status) notify(() => this.options.onStatus?.(status));
+    if (link !== this.#current || !status) return;
+    this.onStatus(link, status);
+    notify(() => this.options.onStatus?.(status));
   }
 
   #isEnded(): boolean {

@@ -22,7 +22,7 @@ export interface Status {
   ageMs: number;
   /** Whether another server would carry on unasked if this one died. */
   standby: boolean;
-  /** Whether to connect again, because the server is being drained or the standby is gone. */
+  /** Whether to connect again, because the server is being drained or reaches no broker, or to get a standby. */
   move: boolean;
   /** Whether this speaker's audio reaches the room. */
   onAir: boolean;
@@ -69,6 +69,11 @@ export class Line {
     };
     this.#socket.onmessage = ({ data }) => this.#onMessage(data);
     this.#socket.onclose = () => this.#end(new RelayError("connection_lost"));
+    this.clock.onForgotten = () => {
+      if (this.#socket.readyState !== WebSocket.OPEN) return;
+      this.#ask();
+      this.#socket.send("!now");
+    };
     // The first answer also waits for TLS and for the join to be committed.
     this.#watch(2 * SILENT_MS);
   }

@@ -13,6 +13,8 @@ export class Link {
   receipt: string | undefined;
   /** Whether the audio goes on for now, from the standby or from the server itself. */
   stillPlays = false;
+  /** Whether a WebRTC listener was given a second address, which it may or may not reach. */
+  standbyOffered = false;
   /** What a listener hears. */
   stream: MediaStream | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
@@ -78,10 +80,13 @@ export class Link {
 
   report(status: Status): void {
     this.status = status;
+    if (status.move) this.move();
     this.onStatus(this);
-    if (status.move) {
-      this.stillPlays = true;
-      this.fail(new RelayError("asked_to_move"));
-    }
+  }
+
+  /** Asks for a successor, and plays on until that is there. */
+  move(): void {
+    this.stillPlays = true;
+    this.fail(new RelayError("asked_to_move"));
   }
 }

@@ -1,10 +1,22 @@
 import { Gate } from "./gate.js";
-import { Keeper, type Options, type Transport } from "./keeper.js";
+import { Keeper, type Options } from "./keeper.js";
+import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
+import { RelayError } from "./relay-error.js";
 import { SocketPair } from "./socket-pair.js";
 import { SocketPlayer } from "./socket-player.js";
+import type { Transport } from "./transports.js";
 import { delayMeter, negotiate, peerConnection } from "./webrtc.js";
+
+/** A dead server's listeners come back spread over this long, while its standbys carry them. */
+const SPREAD_MS = 3000;
+
+/** By then a standby that has the room's feed has taken over, so it is the cell that has none. */
+const UNFED_MS = 1500;
+
+/** A standby that was not reached at the start never is. Each new try waits twice as long, since it may stay out of reach. */
+const FIRST_STANDBY_WAIT_MS = 4000;
 
 export interface ListenerOptions extends Options {
   /** Called with the room's audio after each connection, for a level meter or a recorder. */
@@ -17,10 +29,18 @@ export class Listener extends Keeper {
   readonly audio = Object.assign(new Audio(), { autoplay: true });
   readonly #gate = new Gate();
   readonly #onStream: ListenerOptions["onStream"];
+  #unfedSinceMs: number | undefined;
+  #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
+  #standbyDueMs = Infinity;
 
   constructor(options: ListenerOptions) {
-    super(options);
+    super(options, SPREAD_MS);
     this.#onStream = options.onStream;
+  }
+
+  /** Whether the room is still heard over the last connection, while no new one can be made. */
+  get playsOn(): boolean {
+    return this.link?.stillPlays === true;
   }
 
   /** From capture to the end of this browser's buffer. Undefined while nobody speaks. */
@@ -50,7 +70,35 @@ export class Listener extends Keeper {
     return pair.ready;
   }
 
+  protected override onStatus(link: Link, status: Status): void {
+    this.#watchStandby(link, status, performance.now());
+    this.#watchFeed(link, status, performance.now());
+  }
+
+  #watchStandby(link: Link, status: Status, nowMs: number): void {
+    if (status.standby) {
+      this.#standbyWaitMs = FIRST_STANDBY_WAIT_MS;
+      this.#standbyDueMs = Infinity;
+    } else if (nowMs >= this.#standbyDueMs) {
+      this.#standbyWaitMs *= 2;
+      this.#standbyDueMs = Infinity;
+      link.move();
+    }
+  }
+
+  #watchFeed(link: Link, status: Status, nowMs: number): void {
+    if (status.speakerState !== "unknown") {
+      if (this.#unfedSinceMs !== undefined && this.state === "reconnecting") link.stillPlays = true;
+      this.#unfedSinceMs = undefined;
+      return;
+    }
+    this.#unfedSinceMs ??= nowMs;
+    if (nowMs - this.#unfedSinceMs >= UNFED_MS) link.lose(new RelayError("unavailable"));
+  }
+
   protected override onLink(link: Link | undefined): void {
+    this.#unfedSinceMs = undefined;
+    this.#standbyDueMs = link?.standbyOffered ? performance.now() + this.#standbyWaitMs : Infinity;
     const stream = link?.stream;
     this.audio.srcObject = stream ?? null;
     if (stream) notify(() => this.#onStream?.(stream));

@@ -10,6 +10,8 @@ const SLEEP_MS = 50;
  */
 export class ServerClock {
   rttMs = 0;
+  /** Called when all that was known is void, and only a new round trip can help. */
+  onForgotten = () => {};
   #localMinusServer = -Infinity;
   #serverMinusLocal = -Infinity;
   #atMs = 0;
@@ -54,6 +56,7 @@ export class ServerClock {
     this.#validFromMs = slept ? now : this.#validFromMs;
     this.#wallMinusLocal = wallMinusLocal;
     this.#atMs = now;
+    if (slept) this.onForgotten();
     return now;
   }
 }

@@ -1,13 +1,15 @@
-import { Keeper, type Options, type Transport } from "./keeper.js";
+import { Keeper, type Options } from "./keeper.js";
 import type { Link } from "./link.js";
 import { RelayError } from "./relay-error.js";
 import { encodeMicrophone } from "./socket-microphone.js";
+import type { Transport } from "./transports.js";
 import { negotiate, peerConnection } from "./webrtc.js";
 
 /**
  * Sends a microphone to the room that a speaker's token names. It is heard whenever the application's backend has
- * granted its participant the floor, which `status.onAir` shows. Closing it leaves the microphone open. It ends
- * with `microphone_lost` if the device is unplugged or its permission withdrawn.
+ * granted its participant the floor, which `status.onAir` shows. While it is `reconnecting` it may still be heard, since
+ * its last connection goes on sending. Closing it leaves the microphone open. It ends with `microphone_lost` if the
+ * device is unplugged or its permission withdrawn.
  */
 export class Speaker extends Keeper {
   readonly #track: MediaStreamTrack;
@@ -15,7 +17,7 @@ export class Speaker extends Keeper {
   constructor(microphone: MediaStream, options: Options) {
     const [track] = microphone.getAudioTracks();
     if (!track) throw new TypeError("the stream has no audio track");
-    super(options);
+    super(options, 0);
     this.#track = track;
   }
 

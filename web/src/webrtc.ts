@@ -5,6 +5,9 @@ import { RelayError } from "./relay-error.js";
 const CONNECT_MS = 3000;
 const HTTP_MS = 6000;
 
+/** How the relay refuses an offer as such. Any other answer that is not in its words comes from something in between. */
+const BAD_OFFER = [400, 413, 415, 422];
+
 /** Makes a peer connection, which the caller gives its one audio transceiver before it calls `negotiate`. */
 export function peerConnection(link: Link): RTCPeerConnection {
   if (typeof RTCPeerConnection === "undefined") throw new RelayError("udp_blocked");
@@ -29,6 +32,7 @@ export async function negotiate(link: Link, peer: RTCPeerConnection, endpoint: U
   // If the server has died, its standby finds out that we left when we stop answering.
   link.onClose(() => void fetch(session, { method: "DELETE", keepalive: true }).catch(() => {}));
   const { ready } = link.openLine(new URL("../follow", session), session.pathname.split("/").at(-1) ?? "");
+  link.standbyOffered = body.split("a=candidate:").length > 2;
   await peer.setRemoteDescription({ type: "answer", sdp: body });
   await Promise.all([ready, connected(link, peer)]);
 }
@@ -67,6 +71,7 @@ function connected(link: Link, peer: RTCPeerConnection): Promise<void> {
 }
 
 function refusal(response: Response, body: string): RelayError {
-  const reason = /^([a-z_]+): /.exec(body)?.[1] ?? (response.status < 500 ? "bad_request" : "unavailable");
-  return new RelayError(reason, 1000 * Number(response.headers.get("Retry-After")));
+  const reason =
+    /^([a-z_]+): /.exec(body)?.[1] ?? (BAD_OFFER.includes(response.status) ? "bad_request" : "unavailable");
+  return new RelayError(reason, 1000 * Number(response.headers.get("Retry-After")) || 0);
 }

@@ -126,7 +126,7 @@ test("a speaker is not on air while the brokers or all nodes are gone, and is ag
   const resumeBrokers = await pause(t, BROKERS);
   await zoe.sees(/You are not on air.*does not reach the room/s);
   const resumeVoice = await pause(t, VOICE);
-  await zoe.sees(/You are not on air.*Keep this page open/s);
+  await zoe.sees(/You may be on air.*microphone is open.*Keep this page open/s);
   await Promise.all([resumeBrokers(), resumeVoice()]);
   await zoe.sees(ON_AIR, 40_000);
 });

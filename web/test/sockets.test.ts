@@ -5,7 +5,9 @@ import { eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
 
 const PROMISED_GAP_MS = 500;
+const FRAME_MS = 20;
 const FIRST = "cell-2-3";
+const BRIDGES = ["cell-2-1", "cell-2-2"];
 
 let studio: Studio;
 
@@ -81,4 +83,25 @@ test("a pause in speech moves no WebSocket listener", async (t) => {
   await protectedAwayFrom(page, "");
   await sleep(3000);
   assert.equal(await protectedAwayFrom(page, ""), FIRST);
+});
+
+test("a WebSocket listener whose clock is set forward learns the server's anew at once", async (t) => {
+  const page = await listener(t);
+  const unusable = await page.evaluate(() => probe.stepClock());
+  assert.ok(unusable * FRAME_MS < PROMISED_GAP_MS, `${unusable} frames came before the answer`);
+  await studio.hears(page, "ana");
+});
+
+test("a WebSocket listener leaves a cell that has lost its feed", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const page = await studio.page(t);
+  const url = [await studio.cluster.url(FIRST), await studio.cluster.url("cell-1-3")];
+  const token = await studio.cluster.token(room, "fan", "listener");
+  await page.evaluate((given) => probe.listen({ ...given, transport: "websocket" }), { url, token });
+  assert.equal(await protectedAwayFrom(page, ""), FIRST);
+
+  await Promise.all(BRIDGES.map((node) => studio.kill(t, node)));
+  await eventually("the other cell", () => page.evaluate(() => probe.listener?.status?.server.startsWith("cell-1")));
+  await studio.hears(page, "ana");
 });

@@ -13,6 +13,8 @@ export const NO_UDP = "--webrtc-ip-handling-policy=disable_non_proxied_udp";
 export function launch(microphoneFile: string, ...flags: string[]): Promise<Browser> {
   return chromium.launch({
     executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim(),
+    // Every visitor's browser has this cache.
+    ignoreDefaultArgs: ["--disable-back-forward-cache"],
     args: [
       "--disable-gpu",
       "--disable-quic",

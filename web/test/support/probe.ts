@@ -111,6 +111,29 @@ export class Probe {
     };
   }
 
+  /**
+   * Sets the wall clock forward just after a status, when the next is furthest off. Returns how many frames the server
+   * sent before it answered again.
+   */
+  stepClock(): Promise<number> {
+    return new Promise((resolve) => {
+      let frames: number | undefined;
+      this.listening?.addEventListener("message", ({ data }) => {
+        if (typeof data !== "string") {
+          if (frames !== undefined) frames++;
+        } else if (JSON.parse(data).type !== "status") {
+          return;
+        } else if (frames === undefined) {
+          frames = 0;
+          const now = Date.now;
+          Date.now = () => now() + 100;
+        } else {
+          resolve(frames);
+        }
+      });
+    });
+  }
+
   /** Notes every frame that a bare WebSocket brings. */
   countFrames(url: string, token: string): void {
     const socket = new WebSocket(`${url.replace("http", "ws")}/v1/listen`);

@@ -13,6 +13,11 @@ export class Visitor {
     await page.addInitScript(() => {
       const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
       navigator.mediaDevices.getUserMedia = async (wanted) => {
+        if (window.answerPrompt === null) {
+          await new Promise<void>((resolve) => {
+            window.answerPrompt = resolve;
+          });
+        }
         const stream = await open(wanted);
         window.microphone = stream.getAudioTracks()[0];
         return stream;
@@ -48,6 +53,24 @@ export class Visitor {
     return this.page.evaluate(() => window.microphone?.readyState === "live");
   }
 
+  /** The next request for the microphone waits until the result is called. */
+  async holdPrompt(): Promise<() => Promise<void>> {
+    await this.page.evaluate(() => {
+      window.answerPrompt = null;
+    });
+    return () => this.page.evaluate(() => window.answerPrompt?.());
+  }
+
+  isPrompted(): Promise<unknown> {
+    return eventually("the prompt", () => this.page.evaluate(() => window.answerPrompt !== null));
+  }
+
+  async crash(): Promise<void> {
+    const crashed = this.page.waitForEvent("crash");
+    (await this.page.context().newCDPSession(this.page)).send("Page.crash").catch(() => {});
+    await crashed;
+  }
+
   /** A fake device cannot be unplugged, so this does to its track what the browser would. */
   unplugMicrophone(): Promise<void> {
     return this.page.evaluate(() => {
@@ -60,5 +83,6 @@ export class Visitor {
 declare global {
   interface Window {
     microphone: MediaStreamTrack | undefined;
+    answerPrompt: (() => void) | null | undefined;
   }
 }

@@ -98,7 +98,7 @@ public final class Source implements Session, SpeakerEvents {
     @Override
     public Status status() {
         boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
-        return Status.ofSpeaker(owner.room(), owner.participant(), hasLane && onAir, hasLane && yielding);
+        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, hasLane && onAir, hasLane && yielding);
     }
 
     @Override
@@ -118,6 +118,8 @@ public final class Source implements Session, SpeakerEvents {
         if (connected > 0 && waiting != null) {
             ready = null;
             waiting.accept(this);
+        } else if (connected == 0) {
+            owner.client().onChanged();
         }
     }
 

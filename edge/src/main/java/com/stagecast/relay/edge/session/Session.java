@@ -20,7 +20,8 @@ public interface Session {
      *
      * @param ageNs how old the room's last frame was when it left this server
      * @param hasStandby whether another server would carry on if this one died
-     * @param mustMove whether the client should connect again, since this server drains or its standby is gone
+     * @param mustMove whether the client should connect again, since this server drains or reaches no broker, or for
+     *     a standby
      * @param onAir whether the brokers take this session's audio
      * @param yielding whether its participant has the floor, and is heard from another source
      */
@@ -36,8 +37,8 @@ public interface Session {
             return new Status(room, participant, ageNs, standby, move, false, false);
         }
 
-        public static Status ofSpeaker(long room, String participant, boolean onAir, boolean yielding) {
-            return new Status(room, participant, 0, false, false, onAir, yielding);
+        public static Status ofSpeaker(long room, String participant, boolean move, boolean onAir, boolean yielding) {
+            return new Status(room, participant, 0, false, move, onAir, yielding);
         }
     }
 }

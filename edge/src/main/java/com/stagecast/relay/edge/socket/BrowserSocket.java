@@ -29,6 +29,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     private static final int MAX_QUESTION_CHARS = 32;
     private static final String ORDER = "!";
 
+    /** From a client that has ceased to trust what it knew of our clock, and can use no audio until it is answered. */
+    private static final String ANSWER_NOW = ORDER + "now";
+
     /** The token and the first question, which may arrive long after their client has given up. */
     private static final int UNASKED_MESSAGES = 2;
 
@@ -43,6 +46,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     private volatile boolean standsBy;
     private volatile boolean answered;
     private boolean introduced;
+    private boolean hurried;
     private int received;
     private int seconds;
 
@@ -103,6 +107,11 @@ final class BrowserSocket extends SocketHandler implements Client {
                 credential = text;
                 opener.open(text, channel(), this);
             });
+        } else if (text.equals(ANSWER_NOW)) {
+            if (!hurried) {
+                hurried = true;
+                sockets.env.post(this::onChanged);
+            }
         } else if (text.startsWith(ORDER)) {
             sockets.env.post(() -> {
                 if (session instanceof SocketListener listener) {
@@ -120,6 +129,7 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     @Override
     void onSecond(Consumer<Runnable> errands) {
+        hurried = false;
         if (!standsBy || ++seconds % STANDBY_STATUS_EVERY_S == 0) {
             errands.accept(() -> report(false));
         }

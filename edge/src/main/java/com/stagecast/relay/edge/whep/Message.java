@@ -13,12 +13,14 @@ enum Message {
     KEYS,
     /** Owner: the player has gone. */
     ENDED,
-    /** Standby: I have the message, of the kind that follows, about this player. */
+    /** Either: I have the message, of the kind that follows, about this player. */
     RECEIVED,
     /** Owner: the ids and marks of the cohorts that have moved follow; its own id is 0. */
     MARKS,
     /** Standby: my claim, the indexes that I lend, whether I have taken the cohort for good, and my own mark. */
-    REPORT;
+    REPORT,
+    /** Standby: the player has stopped answering me, and I have forgotten it. */
+    DROPPED;
 
     Writer about(long id) {
         return new Writer().choice(Topic.WEBRTC).choice(this).u64(id);

@@ -54,6 +54,10 @@ final class OwnedCohort {
         return standby != null && !standbyForgot && voice.peers().isLive(standby.name());
     }
 
+    boolean couldHaveBetterStandby() {
+        return voice.standbys().hasBetterThan(placed.standby());
+    }
+
     boolean hasPlace() {
         return players.size() < Cohort.MOST_PLAYERS && (standby == null || hasLiveStandby());
     }

@@ -59,7 +59,7 @@ public final class Playback {
         pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
         queue = new SendQueue(env, voice.pace());
         marks = new Marks(voice.mesh());
-        standby = new Standby(env, voice, port, queue);
+        standby = new Standby(env, voice, port, queue, outbox);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
@@ -128,6 +128,13 @@ public final class Playback {
                 Player player = players.get(id);
                 if (player != null && received == Message.KEYS) {
                     player.onStandbyHasKeys();
+                }
+            }
+            case DROPPED -> {
+                from.send(Message.RECEIVED.about(id).choice(kind));
+                Player player = players.get(id);
+                if (player != null && player.isBackedBy(from.node())) {
+                    player.onDroppedByStandby();
                 }
             }
             case REPORT -> {

@@ -86,6 +86,11 @@ final class Player implements Session, Connection.Events {
         mustMove = true;
     }
 
+    void onDroppedByStandby() {
+        standbyHasKeys = false;
+        mustMove = true;
+    }
+
     void onStandbyHasKeys() {
         standbyHasKeys = true;
     }
@@ -124,8 +129,8 @@ final class Player implements Session, Connection.Events {
         boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
         // A connection cannot be given another standby, even if its own was dead before it had the keys.
         boolean lostStandby = cohort.standby != null && !cohort.hasLiveStandby();
-        return Status.ofListener(
-                admission.room(), admission.participant(), cohort.ageNs(), hasStandby, mustMove || lostStandby);
+        boolean move = mustMove || lostStandby || cohort.couldHaveBetterStandby();
+        return Status.ofListener(admission.room(), admission.participant(), cohort.ageNs(), hasStandby, move);
     }
 
     @Override

@@ -25,13 +25,15 @@ final class Standby implements Absences.Watcher {
     final Env env;
     final VoiceServer voice;
     final WebRtcPort port;
+    final Outbox outbox;
 
     private final SendQueue queue;
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<StandbyCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
     private long lookAtNs;
 
-    Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue) {
+    Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue, Outbox outbox) {
+        this.outbox = outbox;
         this.queue = queue;
         this.env = env;
         this.voice = voice;

@@ -67,7 +67,7 @@ final class Ward implements Connection.Events, LocalListeners.Events {
 
     boolean onEndedByOwner() {
         if (!cohort.isTakenForGood()) {
-            onLost();
+            end();
         }
         return true;
     }
@@ -98,6 +98,13 @@ final class Ward implements Connection.Events, LocalListeners.Events {
 
     @Override
     public void onLost() {
+        if (!ended && track != null && !cohort.isTakenForGood()) {
+            standby.outbox.send(cohort.owner.node(), id(), Message.DROPPED, Message.DROPPED.about(id()));
+        }
+        end();
+    }
+
+    private void end() {
         if (!ended) {
             ended = true;
             connection.close(false);

@@ -70,6 +70,13 @@ public final class Standbys {
         return best;
     }
 
+    /** Whether a listener who was given this place, or none, for want of a better one would get that by joining again. */
+    public boolean hasBetterThan(@Nullable Reservation held) {
+        return (held == null || !held.preferred)
+                && !candidates.isEmpty()
+                && peers.isLive(candidates.getFirst().server.name());
+    }
+
     /** For a listener who has just joined. */
     public @Nullable Node assign(Claim claim, String avoid) {
         return name(claim, best(claim.seat().room(), avoid));

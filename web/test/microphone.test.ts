@@ -1,0 +1,121 @@
+import assert from "node:assert/strict";
+import { after, before, type TestContext, test } from "node:test";
+import { eventually } from "./support/cluster.js";
+import { Studio } from "./support/studio.js";
+import { TcpProxy } from "./support/tcp-proxy.js";
+import { Visitor } from "./support/visitor.js";
+
+const ON_AIR = /You are on air/;
+const NODE = "cell-1-1";
+
+let studio: Studio;
+
+before(async () => {
+  studio = await Studio.open(2);
+});
+
+after(() => studio.close());
+
+/** Opens the same new room for each name. */
+async function room(t: TestContext): Promise<(name: string, url?: string) => Promise<Visitor>> {
+  const token = await studio.cluster.token(await studio.room(), "guest", "speaker");
+  const direct = await studio.cluster.url(NODE);
+  return (name, url = direct) => Visitor.open(t, studio.browser, `${url}/#token=${token}`, name);
+}
+
+async function onAir(visitor: Visitor): Promise<Visitor> {
+  await visitor.press("Take the floor");
+  await visitor.sees(ON_AIR);
+  return visitor;
+}
+
+async function leaveAndComeBack({ page }: Visitor): Promise<void> {
+  await page.evaluate(() => addEventListener("pageshow", () => document.body.classList.add("restored")));
+  await page.goto(`${await studio.cluster.url(NODE)}/v1/servers`);
+  await page.goBack({ waitUntil: "commit" });
+  const restored = () => page.evaluate(() => document.body.classList.contains("restored")).catch(() => false);
+  await eventually("the page from the browser's cache", restored);
+}
+
+/** A press that starts something shows at once. */
+async function assertIdle(visitor: Visitor): Promise<void> {
+  assert.match(await visitor.text(), /Press Listen.*Take the floor.*Not connected/s);
+  assert.equal(await visitor.hasOpenMicrophone(), false);
+}
+
+test("a speaker who is heard while the page is cut off is told so, and is not kept on air for long", async (t) => {
+  const visit = await room(t);
+  const proxy = await TcpProxy.open(t, await studio.cluster.port(NODE));
+  const [zoe, fan] = [await onAir(await visit("Zoë", proxy.url)), await visit("Fan")];
+  proxy.cut();
+  await zoe.sees(/Reconnecting/);
+  assert.match(await zoe.text(), /You may be on air.*Your microphone is open/s);
+  await fan.press("Listen");
+  await fan.hearsSpeech();
+
+  await zoe.sees(/connection was lost, so your microphone is off/, 30_000);
+  await assertIdle(zoe);
+  proxy.mend();
+  await onAir(zoe);
+});
+
+test("a speaker whose device has slept does not wake up on air", async (t) => {
+  const proxy = await TcpProxy.open(t, await studio.cluster.port(NODE));
+  const zoe = await onAir(await (await room(t))("Zoë", proxy.url));
+  proxy.cut();
+  await zoe.sees(/Reconnecting/);
+  await zoe.page.evaluate(() => {
+    const now = Date.now;
+    Date.now = () => now() + 3_600_000;
+  });
+  await zoe.sees(/your microphone is off/, 10_000);
+  await assertIdle(zoe);
+});
+
+test("a speaker who goes to another page and comes back is off air, and is shown so", async (t) => {
+  const zoe = await onAir(await (await room(t))("Zoë"));
+  await leaveAndComeBack(zoe);
+  await assertIdle(zoe);
+});
+
+test("a press from before the page was left opens no microphone afterwards", async (t) => {
+  const zoe = await (await room(t))("Zoë");
+  const answer = await zoe.holdPrompt();
+  await zoe.press("Take the floor");
+  await zoe.isPrompted();
+  await leaveAndComeBack(zoe);
+  await answer();
+  await zoe.sees(/Not connected/);
+  await assertIdle(zoe);
+});
+
+test("neither a double click nor a held key on Leave the floor takes it again", async (t) => {
+  const zoe = await onAir(await (await room(t))("Zoë"));
+  const button = zoe.page.getByRole("button", { name: /the floor/ });
+  await button.click();
+  await button.dispatchEvent("click", { detail: 2 });
+  await assertIdle(zoe);
+
+  await onAir(zoe);
+  await zoe.page.keyboard.down("Enter");
+  await zoe.page.keyboard.down("Enter");
+  await assertIdle(zoe);
+});
+
+test("Listen works while the browser asks about the microphone", async (t) => {
+  const zoe = await (await room(t))("Zoë");
+  await zoe.holdPrompt();
+  await zoe.press("Take the floor");
+  await zoe.isPrompted();
+  await zoe.press("Listen");
+  await zoe.sees(/Stop listening.*Connected/s);
+});
+
+test("listeners are told that the speaker's tab is gone", async (t) => {
+  const visit = await room(t);
+  const [zoe, fan] = [await onAir(await visit("Zoë")), await visit("Fan")];
+  await fan.press("Listen");
+  await fan.hearsSpeech();
+  await zoe.crash();
+  await fan.sees(/Zoë \(not connected\)/, 45_000);
+});

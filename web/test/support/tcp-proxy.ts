@@ -1,0 +1,47 @@
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import type { TestContext } from "node:test";
+
+/** Passes TCP on to a port of this machine, until it is cut or the test ends. */
+export class TcpProxy {
+  readonly #sockets: Socket[] = [];
+  readonly #server = createServer((near) => this.#onConnection(near));
+  #isCut = false;
+
+  private constructor(private readonly port: number) {}
+
+  static async open(test: TestContext, port: number): Promise<TcpProxy> {
+    const proxy = new TcpProxy(port);
+    await once(proxy.#server.listen(0, "127.0.0.1"), "listening");
+    test.after(() => {
+      proxy.cut();
+      proxy.#server.close();
+    });
+    return proxy;
+  }
+
+  get url(): string {
+    return `http://127.0.0.1:${(this.#server.address() as AddressInfo).port}`;
+  }
+
+  cut(): void {
+    this.#isCut = true;
+    for (const socket of this.#sockets.splice(0)) socket.destroy();
+  }
+
+  mend(): void {
+    this.#isCut = false;
+  }
+
+  #onConnection(near: Socket): void {
+    if (this.#isCut) {
+      near.destroy();
+      return;
+    }
+    const far = connect(this.port, "127.0.0.1");
+    near.on("error", () => far.destroy());
+    far.on("error", () => near.destroy());
+    near.pipe(far).pipe(near);
+    this.#sockets.push(near, far);
+  }
+}
