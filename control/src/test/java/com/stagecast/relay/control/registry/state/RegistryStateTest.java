@@ -13,8 +13,10 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -55,6 +57,48 @@ class RegistryStateTest {
     @BeforeEach
     void seed() {
         apply(new Command.Seed(FirstCatalog.of(NODES)));
+    }
+
+    @Test
+    void takesNoPromiseForANoticeThatWasGivenAgain() {
+        Fence notice = giveNotice();
+
+        apply(new Command.Renew(notice.version(), state.fences().leaverOf(notice)));
+        apply(new Command.Schedule(notice.version(), 0), new Command.Schedule(notice.version(), 1));
+
+        Room room = state.catalog().room("final");
+        assertThat(room.notice()).isEqualTo(new Notice(state.catalog().version(), 0));
+        assertThat(state.fences().holdUp(room, room.floor().grant())).isTrue();
+    }
+
+    @Test
+    void givesNoNoticeAgainThatWasScheduledOrWhoseHolderWasRemovedMeanwhile() {
+        Fence notice = giveNotice();
+        Command renewal = new Command.Renew(notice.version(), state.fences().leaverOf(notice));
+        List<Command> overtakers =
+                List.of(new Command.Schedule(notice.version(), 1), call(new Write.RemoveParticipant("final", "ann")));
+
+        for (Command first : overtakers) {
+            state = empty();
+            seed();
+            giveNotice();
+            apply(first, renewal);
+
+            assertThat(state.catalog().room("final").notice().fence()).isEqualTo(notice.version());
+        }
+    }
+
+    @Test
+    void keepsABridgesSecondsAcrossASnapshotAndADrain() throws IOException {
+        write(new Write.RemoveNode("west-a"));
+        apply(new Command.Retire(Lane.A, state.formerVoters().getFirst().until()));
+
+        apply(new Command.Appoint("east", Lane.A, List.of("one", "two")));
+        write(new Write.Drain(Write.Target.CELL, "east", 1000));
+        state = restored(bytesOf(state.snapshot()));
+
+        assertThat(Electorate.of(state.catalog(), Lane.A)).containsExactly("east-a", "one/voice", "two/voice");
+        assertThat(state.formerVoters()).extracting(FormerVoters::voters).containsExactly(List.of("east-a"));
     }
 
     @Test
@@ -369,6 +413,13 @@ class RegistryStateTest {
                 new Command.Pass(1),
                 new Command.Fill(1, 1, "a-us"),
                 new Command.Delivered("backend", 99)));
+    }
+
+    private Fence giveNotice() {
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "ann"));
+        apply(new Command.Announce(call(new Write.GrantFloor("final", "bob"))));
+        return state.fences().at(state.catalog().version());
     }
 
     private Command.Call call(Write<?> write) {
