@@ -111,9 +111,9 @@ final class Reads {
 
     /** An id that this registry never gave out would otherwise hide every event until the ids had caught up with it. */
     private Read.EventPage events(Read.ListEvents asked) {
-        long lastId = state.events().lastId(state.catalog().version());
-        return asked.after() > lastId
-                ? new Read.EventPage(List.of(), lastId, true)
+        long version = state.catalog().version();
+        return state.events().isForeign(asked.after(), version)
+                ? new Read.EventPage(List.of(), state.events().lastId(version), true)
                 : state.events().after(asked.room(), asked.after(), asked.limit());
     }
 

@@ -90,7 +90,7 @@ public sealed interface Question<R> {
 
     /** Asks for the events from a sequence number on, or with 0 only for the next number. */
     record Presence(long room, long from) implements Question<Presence.Reply> {
-        /** @param era see {@link CellRecords#era} */
+        /** A page, and the {@linkplain CellRecords#era era} of its numbers. */
         public record Reply(long era, PresenceLog.Page page) {}
 
         @Override

@@ -44,6 +44,9 @@ public sealed interface Command {
     /** The first catalog. */
     record Seed(List<Entry> entries) implements Command {}
 
+    /** Goes before a {@link Seed}, and starts the ids of events where no other cluster has them. */
+    record Found(long atMs) implements Command {}
+
     /** The barrier of the fence at this version has passed. */
     record Pass(long fence) implements Command {}
 
@@ -112,6 +115,7 @@ public sealed interface Command {
             case Schedule(long fence, long afterNs) -> out.u8(21).varint(fence).varint(afterNs);
             case Renew(long fence, Floor leaver) ->
                 out.u8(71).varint(fence).varint(leaver.grant()).text(leaver.speaker());
+            case Found(long atMs) -> out.u8(80).varint(atMs);
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
                 speaker.write(out.u8(50)).bool(connected).varint(atMs);
@@ -138,6 +142,7 @@ public sealed interface Command {
             case 1 -> new Mark(in.u64());
             case 2 -> readCall(in);
             case 3 -> new Seed(in.list(Entry::read));
+            case 80 -> new Found(in.varint());
             case 4 -> new Pass(in.varint());
             case 5 -> new Depose(in.count(), in.varint());
             case 6 -> new Fill(in.count(), in.varint(), in.text());

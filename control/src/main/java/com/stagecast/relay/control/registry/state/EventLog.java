@@ -26,6 +26,9 @@ public final class EventLog {
 
     private long forgottenId;
 
+    /** The time at which the cluster was founded, in microseconds, or 0 if an earlier release did that. */
+    private long origin;
+
     /** The events of one room, or of all with the empty name. */
     public Read.EventPage after(String room, long id, int limit) {
         List<Event> found = new ArrayList<>();
@@ -54,7 +57,26 @@ public final class EventLog {
 
     /** No event has a higher id, and each later one will. */
     public long lastId(long version) {
-        return Math.max(version, byId.isEmpty() ? forgottenId : byId.lastKey());
+        return Math.max(Math.max(version, origin), byId.isEmpty() ? forgottenId : byId.lastKey());
+    }
+
+    /** Whether a reader cannot have got this place here. */
+    public boolean isForeign(long id, long version) {
+        return id > lastId(version) || (id != 0 && id < origin);
+    }
+
+    void startAfter(long id) {
+        origin = id;
+    }
+
+    Snapshot snapshotOfOrigin() {
+        long copy = origin;
+        return Snapshot.of(out -> out.varint(copy));
+    }
+
+    /** Older snapshots end before it. */
+    void restoreOrigin(Reader in) {
+        origin = in.remaining() > 0 ? in.varint() : 0;
     }
 
     /** A speaker's event changes no catalog, so it takes the id after the last, and the ids run ahead of the versions. */

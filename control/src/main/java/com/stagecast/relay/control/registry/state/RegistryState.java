@@ -195,7 +195,8 @@ public final class RegistryState implements ReplicatedState {
                 Snapshot.of(webhooks.snapshot()),
                 speakers.snapshot(),
                 events.snapshotOfGaps(),
-                Snapshot.of(webhooks.snapshotOfPages())));
+                Snapshot.of(webhooks.snapshotOfPages()),
+                events.snapshotOfOrigin()));
     }
 
     @Override
@@ -213,6 +214,7 @@ public final class RegistryState implements ReplicatedState {
             speakers.restore(in);
             events.restoreGaps(in);
             webhooks.restorePages(in);
+            events.restoreOrigin(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -233,6 +235,11 @@ public final class RegistryState implements ReplicatedState {
             case Command.Announce(Command.Call call) -> answer(call, true);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver) -> rooms.renew(fence, leaver);
+            case Command.Found(long atMs) -> {
+                if (catalog.version() == 0) {
+                    events.startAfter(atMs * 1000);
+                }
+            }
             case Command.Seed(List<Entry> entries) -> {
                 if (catalog.version() == 0) {
                     feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster
