@@ -51,6 +51,7 @@ final class Line implements Failover.Standby {
     private int busyAnswers;
     private long pingedNs;
     private long pingAtNs;
+    private long askWhyAtNs = Long.MAX_VALUE;
     private long knockedNs;
     private long unansweredSinceNs;
     private long lastRttNs;
@@ -246,6 +247,7 @@ final class Line implements Failover.Standby {
     /** Before the welcome it cannot be opened, but shows that the welcome is worth waiting for. */
     void onAudio(long nowNs) {
         heardNs = nowNs;
+        askWhyAtNs = Long.MAX_VALUE;
     }
 
     /** Null if the datagram is forged, or a copy. */
@@ -288,13 +290,14 @@ final class Line implements Failover.Standby {
 
     /**
      * The server has broken its promise. A ping finds out a new address or an ended seat, but a server that is only late
-     * must not get one from everybody. So the first waits, and later ones go only while nothing at all is heard.
+     * must not get one from everybody. So the first waits, and is called off if audio returns. Later ones go only while
+     * nothing at all is heard.
      */
     void onSilence(long waitNs) {
         long firstNs = heard.promisedByNs() + waitNs + Math.floorMod(id, waitNs);
         long laterNs = Math.max(heardNs, pingedNs) + Math.max(Backoff.LONGEST_NS - rttNs, jam.waitNs(env.nowNs()));
         if (unansweredSinceNs == 0) {
-            pingAtNs = Math.min(pingAtNs, pingedNs < firstNs ? firstNs : laterNs);
+            askWhyAtNs = Math.min(askWhyAtNs, pingedNs < firstNs ? firstNs : laterNs);
         }
     }
 
@@ -323,7 +326,11 @@ final class Line implements Failover.Standby {
     }
 
     boolean isPingDue(long nowNs) {
-        return keys != null && nowNs >= pingAtNs;
+        return keys != null && nowNs >= nextPingNs();
+    }
+
+    private long nextPingNs() {
+        return Math.min(pingAtNs, askWhyAtNs);
     }
 
     /** How soon a ping is repeated if it has no answer. */
@@ -338,6 +345,7 @@ final class Line implements Failover.Standby {
     void ping(Request.Ping ping, Urgency urgency, long nowNs) {
         send(ping);
         pingedNs = nowNs;
+        askWhyAtNs = Long.MAX_VALUE;
         boolean isFirst = unansweredSinceNs == 0;
         unansweredSinceNs = isFirst ? nowNs : unansweredSinceNs;
         boolean leaseIsSafe = nowNs - unansweredSinceNs < PING_INTERVAL_NS / 2;
@@ -356,7 +364,7 @@ final class Line implements Failover.Standby {
     long onTick() {
         long nowNs = env.nowNs();
         if (dialer == null) {
-            return pingAtNs;
+            return nextPingNs();
         }
         if (nowNs >= Math.max(busyUntilNs, repeatAtNs)) {
             repeatAtNs = Math.max(dialer.onTick(), nowNs + jam.waitNs(nowNs));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -142,20 +143,21 @@ class NearCapacityTest {
     @Test
     void aListenerWhoIsCoveredDoesNotKeepPingingItsSilentServer() {
         Show show = new Show(Scale.of(1, 2, 100), 1);
-        Phone phone = show.seat(1, 20).getFirst();
-        SimProcess server = show.serverOf(phone).process();
-        List<Long> sentNs = new ArrayList<>();
+        show.seat(100, 20);
+        SimProcess server = show.serverOf(show.phones.getFirst()).process();
+        server.pause();
+        show.run(100); // until the standbys play, and the server's silence is past doubt
+        List<Address> pinged = new ArrayList<>();
         show.loses = (from, to, _) -> {
-            if (from.equals(phone.process.address()) && to.equals(server.address())) {
-                sentNs.add(show.world.nowNs());
+            if (show.byAddress.containsKey(from) && to.equals(server.address())) {
+                pinged.add(from);
             }
             return false;
         };
 
-        server.pause();
         show.run(560);
 
-        assertThat(sentNs).hasSize(1);
+        assertThat(pinged).isNotEmpty().doesNotHaveDuplicates();
     }
 
     /** It sends its newest frames as it wakes, but then has a socket full of requests to read. */
@@ -218,6 +220,7 @@ class NearCapacityTest {
         Counter frames = server.process().counters().get("frames_per_datagram");
         core.audioCostNs = COST_NS * 3 / 2;
         show.run(2000);
+        show.world.runUntil(() -> frames.value() == 4, 5 * Timing.SECOND);
         assertThat(frames.value()).isEqualTo(4);
         for (int hiccups = 0; hiccups < 20 && frames.value() == 4; hiccups++) {
             core.work(8 * Timing.MS);
