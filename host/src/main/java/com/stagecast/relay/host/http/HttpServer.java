@@ -44,7 +44,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int READ_BYTES = 4 * 1024;
 
     /** Taking a connection is cheap, and until then the kernel's queue is first come, first served. */
-    private static final int ACCEPTS_PER_PASS = 256;
+    private static final int ACCEPTS_PER_PASS = 64;
 
     private final EventLoopGroup threads;
     private final Channel listener;
@@ -100,7 +100,9 @@ public final class HttpServer implements AutoCloseable {
                 .channel(stack.listener())
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_PASS))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 1024, READ_BYTES))
                 .childHandler(new Connections(
                         stack,

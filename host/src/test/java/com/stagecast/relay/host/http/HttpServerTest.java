@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +102,34 @@ class HttpServerTest {
             assertThat(seated.getInputStream().read()).as("a pong").isEqualTo(0x8a);
             assertThat(counters.dropped("http_gave_way").value()).isEqualTo(1);
             assertThat(counters.get("http_connections").value()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void takesAllTheConnectionsThatWaitInOnePass() throws Exception {
+        server.close();
+        server = HttpServer.startOnThreads(
+                1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, new Routes(), counters);
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        CompletableFuture<Void> dialled = new CompletableFuture<>();
+        CompletableFuture<Long> afterAPass = new CompletableFuture<>();
+        server.execute(() -> {
+            held.complete(null);
+            dialled.join();
+            var _ = ThreadExecutorMap.currentExecutor()
+                    .schedule(
+                            () -> afterAPass.complete(
+                                    counters.get("http_connections").value()),
+                            0,
+                            TimeUnit.SECONDS);
+        });
+        held.get();
+        try (Socket _ = ask("127.0.0.1", "", "");
+                Socket _ = ask("127.0.0.1", "", "");
+                Socket _ = ask("127.0.0.1", "", "")) {
+            dialled.complete(null);
+
+            assertThat(afterAPass.get()).isEqualTo(3);
         }
     }
 

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -165,6 +169,22 @@ class KeyFilesTest {
                 .isThrownBy(() -> dir.issueKeys(false))
                 .withMessageContaining("already has keys");
         assertThat(dir.keys("one").identityFile()).hasContent(identity);
+    }
+
+    @Test
+    @KnownIssue("a client's trust in a revoked identity")
+    void aClientWithTheNewestUrlRefusesARevokedNode() throws IOException {
+        Certificate stolen = dir.keys("one")
+                .read(dir.read().node("one").node())
+                .used()
+                .identity()
+                .certificate();
+
+        dir.changeKeys(dir.keyHistory().revoke("one"));
+
+        assertThat(new Trust(RelayUrl.parse(dir.relayUrl()).clusterKey()).accepts(stolen))
+                .as("a client's trust in a revoked identity")
+                .isFalse();
     }
 
     @Test

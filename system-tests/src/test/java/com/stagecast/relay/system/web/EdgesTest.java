@@ -24,6 +24,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -135,6 +136,29 @@ class EdgesTest {
         assertThat(statuses).contains(307);
         assertThat(sessions).hasSize(2 * SEATS);
         assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+    }
+
+    @Test
+    @KnownIssue("a redirect's URL, which proxies log")
+    void aRedirectDoesNotShowTheToken() throws Exception {
+        List<String> sessions = new ArrayList<>();
+        String token;
+        HttpResponse<String> response;
+        do {
+            token = token("guest " + sessions.size(), "final", Access.LISTENER);
+            response = post(edge("/v1/whep"), token, OFFER);
+            if (response.statusCode() == 201) {
+                sessions.add(location(response));
+            } else {
+                TimeUnit.MILLISECONDS.sleep(100);
+            }
+        } while (response.statusCode() != 307);
+        for (String session : sessions) {
+            HTTP.send(
+                    HttpRequest.newBuilder(URI.create(session)).DELETE().build(), HttpResponse.BodyHandlers.ofString());
+        }
+
+        assertThat(location(response)).as("a redirect's URL, which proxies log").doesNotContain(token);
     }
 
     @Test
