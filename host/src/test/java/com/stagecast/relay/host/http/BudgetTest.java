@@ -121,7 +121,7 @@ class BudgetTest {
     void aRequestThatTakesSeveralSlicesArrivesWholeAndInOrder() throws Exception {
         String digits = "0123456789".repeat(200);
         String request =
-                POST + "Transfer-Encoding: chunked\r\n\r\n" + digits.replaceAll(".", "1\r\n$0\r\n") + "0\r\n\r\n";
+                POST + "Transfer-Encoding: chunked\r\n\r\n" + digits.replaceAll("[0-9]", "1\r\n$0\r\n") + "0\r\n\r\n";
         Socket socket = open("127.0.0.1", "");
 
         for (int i = 0; i < 10; i++) {

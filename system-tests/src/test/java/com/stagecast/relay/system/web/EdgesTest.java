@@ -10,6 +10,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Claims.Access;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -181,6 +182,8 @@ class EdgesTest {
     @Test
     void aStalledWebSocketLosesItsOwnFramesAndHoldsNobodyUp() throws Exception {
         List<Frame> heard = new CopyOnWriteArrayList<>();
+        Counter deliveries = voiceNode.counters().get("edge").get("socket_deliveries_total");
+        long ofOtherTests = deliveries.value();
         try (Socket stalled = new Socket();
                 Speaker speaker = speak(dir.relayUrl());
                 Listener _ = listen(dir.relayUrl(), heard)) {
@@ -207,13 +210,9 @@ class EdgesTest {
             await(() -> dropped.call() > 0);
             int before = heard.size();
             await(() -> dropped.call() > 50 && heard.size() > before + 50);
-            assertThat(voiceNode
-                            .counters()
-                            .get("edge")
-                            .get("socket_deliveries_total")
-                            .value())
+            assertThat(deliveries.value() - ofOtherTests)
                     .as("frames that wait for it")
-                    .isLessThan(60);
+                    .isLessThan(40);
         }
     }
 
