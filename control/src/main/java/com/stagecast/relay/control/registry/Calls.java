@@ -45,9 +45,11 @@ final class Calls {
     private final Franchise franchise;
     private final Barrier barrier;
     private final CellSurvey survey;
+    private final EndedNames endedNames;
     private final Leader leader;
     private final Map<Long, Open> unapplied = new LinkedHashMap<>();
     private final List<AtBarrier> atBarrier = new ArrayList<>();
+    private final List<Namesake> namesakes = new ArrayList<>();
     private long checkAtNs;
 
     /** The way to whichever member leads. */
@@ -73,6 +75,9 @@ final class Calls {
             this.done = done;
         }
     }
+
+    /** A room that has been made, and is answered once its name means it everywhere. */
+    private record Namesake(Open call, Room room) {}
 
     private static final class AtBarrier {
         final Open call;
@@ -101,7 +106,9 @@ final class Calls {
             Franchise franchise,
             Barrier barrier,
             CellSurvey survey,
+            EndedNames endedNames,
             Leader leader) {
+        this.endedNames = endedNames;
         this.survey = survey;
         this.env = env;
         this.clock = clock;
@@ -232,6 +239,7 @@ final class Calls {
         switch (((Command.Call) call.command).write()) {
             case Write.EndRoom _ -> awaitBrokers(new AtBarrier(call, room, Long.MAX_VALUE));
             case Write.RemoveParticipant _ -> awaitBrokers(new AtBarrier(call, room, floor.grant()));
+            case Write.CreateRoom _ when endedNames.isInDoubt(room.name()) -> namesakes.add(new Namesake(call, room));
             case Write.CreateRoom _
             when state.fences().holdUp(room, room.id()) -> atBarrier.add(new AtBarrier(call, room, room.id()));
             case Write.GrantFloor _, Write.RevokeFloor _
@@ -278,7 +286,7 @@ final class Calls {
     }
 
     long onTick(long now) {
-        if (unapplied.isEmpty() && atBarrier.isEmpty()) {
+        if (unapplied.isEmpty() && atBarrier.isEmpty() && namesakes.isEmpty()) {
             return Long.MAX_VALUE;
         }
         if (now >= checkAtNs) {
@@ -292,6 +300,15 @@ final class Calls {
                 unapplied.remove(call.command.nonce());
                 judgeNow(call);
             }
+            List<Namesake> waited = List.copyOf(namesakes);
+            namesakes.clear();
+            waited.stream()
+                    .filter(each -> !expires(
+                            each.call(),
+                            now,
+                            Problem.BARRIER_PENDING,
+                            "the room is made, but its name may still mean the last"))
+                    .forEach(each -> answerOnceItHolds(each.call(), each.room()));
             atBarrier.removeIf(waiting -> expires(
                     waiting.call,
                     now,
@@ -303,7 +320,7 @@ final class Calls {
     }
 
     private void open(Open call) {
-        if (unapplied.size() + atBarrier.size() >= MAX_OPEN) {
+        if (unapplied.size() + atBarrier.size() + namesakes.size() >= MAX_OPEN) {
             finish(call, new Answer.Failed<>(Problem.OVERLOADED, "this member has " + MAX_OPEN + " requests open"));
         } else {
             unapplied.put(call.command.nonce(), call);

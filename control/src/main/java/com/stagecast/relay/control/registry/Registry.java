@@ -82,7 +82,16 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
-        calls = new Calls(env, mesh.clock(), state, voters, franchise, barrier, survey, this::offer);
+        calls = new Calls(
+                env,
+                mesh.clock(),
+                state,
+                voters,
+                franchise,
+                barrier,
+                survey,
+                new EndedNames(env, mesh.feed()),
+                this::offer);
         enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh, survey);
         reads = new Reads(

@@ -78,6 +78,24 @@ class StaleCatalogTest {
     }
 
     @Test
+    void aCellThatHasJustBeenCutOffSeatsNobodyInTheOldRoom() {
+        stage.cluster.ok(new Write.RevokeFloor(Stage.ROOM));
+        new Fan(stage.cluster.token("keeps it fed", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(2 * SECOND);
+        Set<Address> cell = addresses(node -> node.cell().equals(MUTE_CELL));
+        Set<Address> core = addresses(node -> node.cell().isEmpty());
+        stage.lost = (from, to) -> core.contains(from) && cell.contains(to);
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(SECOND);
+        stage.lost = (_, _) -> false;
+        stage.run(3 * SECOND);
+
+        assertThat(fan.ended).as("the end of a listener of the open room").isNull();
+    }
+
+    @Test
     void aCellThatCannotFetchARemovalDoesNotLetTheParticipantBackIn() {
         String token = stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER);
         stage.ann(SpeakerOptions.DEFAULT);
@@ -100,8 +118,11 @@ class StaleCatalogTest {
         Set<Address> sound = addresses(stage.broker(Lane.B)::equals);
         stage.lost =
                 (from, to) -> (it.contains(from) && others.contains(to)) || (others.contains(from) && it.contains(to));
-        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
-        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        // The speaker comes before either is answered, while the doors still name the broker that is cut off.
+        stage.cluster.call("", new Write.EndRoom(Stage.ROOM), _ -> {});
+        stage.run(100 * MS);
+        stage.cluster.call("", new Write.CreateRoom(Stage.ROOM), _ -> {});
+        stage.run(100 * MS);
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         Set<Address> slow = staleAnswersFirst ? sound : it;
         stage.delayNs = (from, to) -> from.equals(ann.device.address()) && slow.contains(to) ? 30 * MS : MS;
