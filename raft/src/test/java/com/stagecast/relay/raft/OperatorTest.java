@@ -11,6 +11,8 @@ import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
@@ -21,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorTest {
     @TempDir
@@ -155,6 +159,42 @@ class OperatorTest {
 
             assertThat(group.startAll().settledLines()).contains("acknowledged").doesNotContain(Ledger.RECOVERED);
             assertThat(group.status().getFirst().news()).contains("NOT carried out");
+        }
+    }
+
+    /** The holder of a draft dies between setting its records aside and adopting it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDraftThatWasLeftIsAdoptedUnlessTheOthersHaveGoneOn(boolean goOn) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.write("kept");
+            Archive backup = admin.backup();
+            group.write("after");
+            group.settledLines();
+            group.stopAll();
+            try (DataDirectory disk = DataDirectory.open(group.disk("m0"), TestMember.GROUP)) {
+                long nowMs = System.currentTimeMillis();
+                TermIndex start = TermIndex.valueOf(nowMs, Turnover.startIn(nowMs));
+                Archive.Origin origin = Archive.Origin.ofHistory(start.getIndex());
+                List<byte[]> entries = List.of(Entry.BARRIER.with(new byte[0]));
+                Reseed files = new Reseed(disk);
+                files.makeDraft(
+                        nowMs, start, new Archive(backup.group(), origin, new byte[0], backup.state(), entries));
+                files.setRecordsAside(start.getIndex());
+            }
+            if (goOn) {
+                group.start("m1");
+                group.start("m2");
+                TestGroup.await("both to answer", () -> group.status().size() == 2);
+                admin.stopWaiting();
+                group.settledLines();
+                group.stopAll();
+            }
+
+            List<String> lines = group.startAll().settledLines();
+            assertThat(lines).contains("kept");
+            assertThat(lines.contains("after")).isEqualTo(goOn);
         }
     }
 
