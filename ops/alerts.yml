@@ -55,10 +55,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Frames reach {{ $labels.cell }} over 400 ms old ({{ $labels.reason }})"}
       - alert: BrokerSlotVacant
-        expr: max(stagecast_slots_vacant) > 0
+        expr: max(stagecast_slots_vacant) > 0 or min(stagecast_slots_unanswered) > 0
         for: 15s
         labels: {severity: page}
-        annotations: {summary: "A broker slot has no holder and no spare"}
+        annotations: {summary: "A broker slot has no holder that answers, and no spare"}
       - alert: RegistryWithoutLeader
         expr: absent(stagecast_log_leads{role="registry"} == 1)
         for: 10s

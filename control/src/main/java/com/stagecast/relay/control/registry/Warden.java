@@ -75,6 +75,11 @@ final class Warden {
 
     /** Every member keeps watch, so that a new leader need not start over. */
     void tend(boolean leading) {
+        env.counters()
+                .get("slots_unanswered")
+                .set(catalog.slots().stream()
+                        .filter(slot -> !brokers.isAnswering(slot.broker()))
+                        .count());
         for (Slot slot : catalog.slots()) {
             Node holder = catalog.node(slot.broker());
             if (holder != null) {

@@ -19,8 +19,10 @@ final class Experiences {
     }
 
     void add(Experience report) {
-        if (report.played() > 0) {
+        if (report.played() > 0 || report.gapMs() > 0) {
             gapMs.add(Math.min(report.gapMs(), LONGEST_MS));
+        }
+        if (report.played() > 0) {
             lossPercent.add(Math.ceilDiv(100L * report.lost(), (long) report.played() + report.lost()));
         }
         if (report.firstAudioMs() > 0) {

@@ -12,6 +12,9 @@ final class Gaps {
     private static final long NO_OUTAGE = Long.MAX_VALUE;
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** The last bound of the servers' histogram. A wait that has passed it need not be over to be counted. */
+    private static final long ENDLESS_NS = 10 * Timing.SECOND;
+
     private final long startedNs;
     private SpeakerState said = SpeakerState.UNKNOWN;
     private long lastSoundNs;
@@ -19,6 +22,7 @@ final class Gaps {
     private long outageSinceNs = NO_OUTAGE;
     private long longestNs;
     private long recentNs;
+    private boolean isReported;
     private long firstWordNs = NEVER;
     private long firstPlayedNs = NEVER;
 
@@ -52,6 +56,7 @@ final class Gaps {
 
     void onPlayed(long nowNs) {
         endOutage(nowNs);
+        isReported = false;
         lastSoundNs = nowNs;
         firstPlayedNs = Math.min(firstPlayedNs, nowNs);
     }
@@ -75,8 +80,12 @@ final class Gaps {
         return outageSinceNs == NO_OUTAGE ? longestNs : Math.max(longestNs, nowNs - outageSinceNs);
     }
 
-    /** The longest of those that have ended since the last call. */
-    long takeRecentNs() {
+    /** The longest of those that have ended since the last call, or have come to look endless. Each is taken once. */
+    long takeRecentNs(long nowNs) {
+        if (outageSinceNs != NO_OUTAGE && nowNs - outageSinceNs > ENDLESS_NS) {
+            note(nowNs - outageSinceNs);
+            isReported = true;
+        }
         long takenNs = recentNs;
         recentNs = 0;
         return takenNs;
@@ -101,6 +110,6 @@ final class Gaps {
 
     private void note(long gapNs) {
         longestNs = Math.max(longestNs, gapNs);
-        recentNs = Math.max(recentNs, gapNs);
+        recentNs = isReported ? recentNs : Math.max(recentNs, gapNs);
     }
 }

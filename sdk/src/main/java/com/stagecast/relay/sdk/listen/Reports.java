@@ -29,7 +29,7 @@ final class Reports {
                     serial % 255 + 1,
                     count(stats.played() - played),
                     count(stats.lost() - lost),
-                    count(gate.gaps.takeRecentNs() / Timing.MS),
+                    count(gate.gaps.takeRecentNs(nowNs) / Timing.MS),
                     serial == 0 ? count(Math.max(1, firstAudioNs / Timing.MS)) : 0);
             serial = unanswered.serial();
             madeNs = nowNs;

@@ -155,6 +155,19 @@ class BrokerReplacementTest {
     }
 
     @Test
+    void countsItsSlotsAsUnansweredWhenEveryBrokerDies() {
+        List<SimNode> members = stage.cluster.nodes(Role.REGISTRY);
+        assertThat(members).allMatch(member -> member.counter("slots_unanswered") == 0);
+
+        stage.cluster
+                .nodes(Role.BROKER)
+                .forEach(broker -> stage.kill(broker.node().name()));
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(members).allMatch(member -> member.counter("slots_unanswered") == 2);
+    }
+
+    @Test
     void sharesALanesSlotsOutAgainOnceABrokerHasBeenBackForAWhile() {
         Stage pool = new Stage(4, 3);
         pool.kill("broker-a1");

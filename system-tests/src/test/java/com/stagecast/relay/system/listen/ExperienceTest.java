@@ -58,6 +58,22 @@ class ExperienceTest {
         assertThat(within("first_audio_ms", "100", "250", "500")).isEqualTo(20);
     }
 
+    @Test
+    void countsAWaitThatDoesNotEndOnceForEachListener() {
+        show.seat(10, 20);
+        show.run(4000);
+        show.talking = false;
+        show.casterProcess.pause();
+        show.run(25_000);
+
+        assertThat(within("gap_ms", "Infinity")).isEqualTo(10);
+
+        show.casterProcess.resume();
+        show.talking = true;
+        show.run(10_000);
+        assertThat(within("gap_ms", "Infinity")).isEqualTo(10);
+    }
+
     private long within(String histogram, String... bounds) {
         return Stream.of(bounds)
                 .mapToLong(bound -> show.nodes(Role.VOICE, 0).stream()
