@@ -213,7 +213,7 @@ public final class Link {
     }
 
     /** Whether the other end last said that its catalog has caught up. */
-    boolean hasCaughtUp() {
+    public boolean hasCaughtUp() {
         return caughtUp;
     }
 

@@ -44,6 +44,7 @@ public final class Publisher {
     private final long longestQuietNs;
     private final Supplier<IntCollection> liveSlots;
     private final Demand demand;
+    private final Homecoming homecoming;
     private final Long2ObjectMap<List<Lease>> leasesByRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
     private final List<Outlet> unsent = new ArrayList<>();
@@ -102,6 +103,7 @@ public final class Publisher {
         this.longestQuietNs = longestQuietNs;
         this.liveSlots = liveSlots;
         this.demand = demand;
+        homecoming = new Homecoming(env, catalog);
         framesSent = env.counters().get("frames_sent_total");
         datagramsSent = env.counters().get("frame_datagrams_total");
     }
@@ -241,6 +243,7 @@ public final class Publisher {
 
     private void sweep(long now) {
         sweepAtNs = now + SWEEP_INTERVAL_NS;
+        homecoming.onTick(now);
         bookmarks.forgetEndedRooms();
         leasesByRoom.long2ObjectEntrySet().removeIf(room -> {
             room.getValue().removeIf(lease -> now >= lease.untilNs);

@@ -191,12 +191,12 @@ public final class Subscriber {
         newerBookmarks.flush();
     }
 
-    /** A neighbour that has restarted has forgotten us, and one that is down may have a stand-in. */
+    /** A neighbour that has restarted has forgotten us, and knows no room until it has caught up. One that is down may have a stand-in. */
     private boolean linksChanged() {
         long before = linkStates;
         linkStates = 0;
         for (Link link : mesh.links(upstream)) {
-            linkStates = 31 * linkStates + 2L * link.sessions() + (link.isUp() ? 1 : 0);
+            linkStates = 31 * linkStates + 4L * link.sessions() + (link.hasCaughtUp() ? 2 : 0) + (link.isUp() ? 1 : 0);
         }
         return linkStates != before;
     }

@@ -17,6 +17,7 @@ import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
@@ -156,6 +157,12 @@ public final class RunningNode implements AutoCloseable {
             health.watch(label(role), loop);
             Counter caughtUp = loop.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
             health.readyWhen(label(role) + " has not caught up with the catalog", () -> caughtUp.value() > 0);
+            if (role == Role.BROKER || role == Role.BRIDGE) {
+                Counter settled = loop.counters().get(Homecoming.GAUGE);
+                health.readyWhen(
+                        label(role) + " is waiting for its speakers and subscribers to come back",
+                        () -> caughtUp.value() == 0 || settled.value() > 0);
+            }
         }
         keep(new FileWatch(dir, file -> {
             seeds = file.seeds();
