@@ -220,7 +220,8 @@ class DirectoryTest implements Directory.Watcher {
             case 9, 10, 11, 12, 13, 14 ->
                 nextStakes(
                         server,
-                        new Seat.Stake(seat, random.nextInt(2) * (2 + step / 40), 2 + step / 40 + random.nextInt(3)));
+                        new Seat.Stake(
+                                seat, random.nextInt(2) == 0 ? 0 : 2 + step / 40, 2 + step / 40 + random.nextInt(3)));
             default -> nextBatch(server, seat.at(random.nextInt(3) == 0 ? 0 : 2 + step / 40 + random.nextInt(2)));
         };
     }
