@@ -72,7 +72,7 @@ class PacingTest {
         for (int i = 0; i < PACKETS; i++) {
             int number = i;
             nowNs = readMs.applyAsLong(i) * MS;
-            pacing.await(i * 20 * MS)
+            pacing.await(i * 20L * MS)
                     .ifPresent(
                             captureNs -> sent.add(new Sent(number, captureNs / MS - capturedMs.applyAsLong(number))));
         }

@@ -53,7 +53,7 @@ public final class DtlsSession {
         start(identity, peerFingerprint, asClient, false);
     }
 
-    /** @param patient whether to wait as long as RFC 6347 advises before a flight is repeated, and not a quarter of it */
+    /** A patient one waits as long as RFC 6347 advises before it repeats a flight, and not a quarter of that. */
     public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient, boolean patient) {
         if (handshake == null) {
             handshake = Thread.startVirtualThread(
