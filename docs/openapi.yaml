@@ -61,7 +61,11 @@ paths:
     delete:
       operationId: EndRoom
       summary: End a room, and disconnect everybody in it
-      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      parameters:
+        - $ref: "#/components/parameters/RequestId"
+        - name: expected_id
+          in: query
+          schema: { type: integer, default: -1, description: A later room of the same name is spared with `not_found`. -1 means any. }
       responses:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -355,6 +359,10 @@ paths:
                   dead_air:
                     type: array
                     description: Up to `limit` of the largest rooms with listeners whose holder is lost or silent, whatever the search.
+                    items: { $ref: "#/components/schemas/RoomNow" }
+                  unusual:
+                    type: array
+                    description: The same for those whose floor is changing hands, and for those that send over 48 kbit/s.
                     items: { $ref: "#/components/schemas/RoomNow" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }

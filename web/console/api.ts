@@ -41,6 +41,7 @@ export interface Cluster {
 
 export interface Room {
   name: string;
+  id: number;
   cells: string[];
   floor: { grant: number; speaker: string; pending: boolean };
 }
@@ -57,6 +58,7 @@ export interface Overview {
   rooms: RoomNow[];
   next: number;
   dead_air: RoomNow[];
+  unusual: RoomNow[];
   silent_cells: string[];
 }
 

@@ -40,8 +40,11 @@ async function refresh(): Promise<void> {
 }
 
 onSubmit(login, (field) => {
-  session.open(field("token"));
+  const token = field("token");
   login.reset();
+  // The browser would refuse to send it, which looks like a node that does not answer.
+  if (/[^!-~]/.test(token)) return showLogin("Not logged in: a token has no spaces or quotation marks. Paste it bare.");
+  session.open(token);
   say("#refused", "");
   refreshNow();
 });

@@ -1,4 +1,4 @@
-import { type Cell, type Cluster, call, type Node, path } from "./api.js";
+import { type Cell, type Cluster, call, type Node, path, type Slot } from "./api.js";
 import { ask } from "./page.js";
 import { button, count, element, toned } from "./table.js";
 
@@ -30,8 +30,18 @@ export function progress(part: Cell | Node, cluster: Cluster): string {
   const onAir = servers.reduce((sum, node) => sum + node.vitals.on_air, 0);
   const left = [count(part.listeners, "listener"), count(slots.length, "slot"), count(onAir, "speaker")];
   const rest = left.filter((each) => !each.startsWith("0 "));
-  if (rest.length > 0) return `draining by ${deadline}, ${rest.join(" and ")} left`;
+  if (rest.length > 0) return `draining by ${deadline}, ${rest.join(" and ")} left${obstacle(slots, cluster)}`;
   return isNode && stopsWhenDrained(part) ? `drained, stops at ${deadline}` : "drained";
+}
+
+/** Why a broker keeps its slots, even past the deadline. */
+function obstacle(slots: Slot[], cluster: Cluster): string {
+  const isUp = (name: string) => cluster.nodes.some((node) => node.name === name && node.health === "up");
+  const takers = cluster.nodes.filter((node) => node.roles.includes("broker") && isUp(node.name) && !node.drain_by_ms);
+  const stuck = slots.find(({ lane }) => !takers.some((node) => node.lane === lane));
+  if (stuck) return `: lane ${stuck.lane.toUpperCase()} has no other broker that could take over`;
+  const waits = slots.length > 0 && !cluster.slots.every(({ broker }) => isUp(broker));
+  return waits ? ": a slot moves only while every slot has a working broker" : "";
 }
 
 export function drainControl(part: Cell | Node, cluster: Cluster): HTMLElement {

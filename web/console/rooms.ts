@@ -1,4 +1,4 @@
-import { call, type Overview, path, type RoomNow } from "./api.js";
+import { call, type Overview, path, type Room, type RoomNow } from "./api.js";
 import { isOverBitrate, rate } from "./bitrate.js";
 import { ask, find, refreshNow, say } from "./page.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
@@ -28,14 +28,37 @@ function egress({ air, bitrate_kbit, listeners }: RoomNow, counted: boolean): st
   return air === "on_air" ? (counted ? "" : "at least ") + rate(bitrate_kbit * listeners) : "";
 }
 
-/** The grant is the one that was on the page, so that a change made meanwhile by somebody else is not undone unseen. */
-function askForFloor({ room: { name, floor }, speakers }: RoomNow): void {
-  const target = path`/v1/rooms/${name}/floor`;
+function holderOf({ floor }: Room): string {
+  return floor.speaker ? `${floor.speaker} has it now.` : "It is free.";
+}
+
+/**
+ * The grant is the one that the dialog shows, so that a change made meanwhile by somebody else is not undone unseen. After
+ * such a change the dialog shows the new holder, and may be confirmed again.
+ */
+function askForFloor({ room, speakers }: RoomNow): void {
+  const target = path`/v1/rooms/${room.name}`;
   find("#connected").replaceChildren(...speakers.map((speaker) => new Option(speaker, speaker)));
-  const holder = floor.speaker ? `${floor.speaker} has it now.` : "It is free.";
   const connected = speakers.length > 0 ? `Connected: ${speakers.join(", ")}.` : "No speaker is connected.";
-  ask("floor", `Pass the floor of ${name}`, `${holder} ${connected}`, (field) =>
-    call("PUT", target, { speaker: field("speaker"), expected_grant: floor.grant }),
+  let { grant } = room.floor;
+  ask("floor", `Pass the floor of ${room.name}`, `${holderOf(room)} ${connected}`, async (field) => {
+    const speaker = field("speaker");
+    const now = await call<Room>("GET", target);
+    if (now.id !== room.id) throw new Error(`that room has ended, and "${room.name}" is now another one`);
+    if (now.floor.grant !== grant) {
+      grant = now.floor.grant;
+      throw new Error(`The floor has changed meanwhile. ${holderOf(now)} Press again to pass it all the same.`);
+    }
+    await call("PUT", `${target}/floor`, { speaker, expected_grant: grant });
+  });
+}
+
+function askForEnd({ room: { name, id }, listeners }: RoomNow): void {
+  const counted = count(listeners, "listener");
+  const audience =
+    silent.length === 0 ? counted : `all its listeners (${counted} counted, with no answer from ${silent.join(", ")})`;
+  ask("confirm", `End ${name}?`, `This disconnects its speakers and ${audience}, and cannot be undone.`, () =>
+    call("DELETE", path`/v1/rooms/${name}?expected_id=${id}`),
   );
 }
 
@@ -48,10 +71,7 @@ function controls(now: RoomNow): HTMLElement {
       call("DELETE", path`/v1/rooms/${name}/floor?expected_grant=${grant}`),
     );
   });
-  const end = button("End", `End ${name}`, () => {
-    const cost = `This disconnects its speakers and ${count(latest(now).listeners, "listener")}, and cannot be undone.`;
-    ask("confirm", `End ${name}?`, cost, () => call("DELETE", path`/v1/rooms/${name}`));
-  });
+  const end = button("End", `End ${name}`, () => askForEnd(latest(now)));
   return element("span", pass, " ", Object.assign(free, { disabled: floor.speaker === "" }), " ", end);
 }
 
@@ -60,6 +80,7 @@ function atLeast(listeners: number): string {
 }
 
 let shown: RoomNow[] = [];
+let silent: string[] = [];
 
 /** A button outlives the refresh that made it. */
 function latest(now: RoomNow): RoomNow {
@@ -83,6 +104,7 @@ export function showRooms({ rooms, next, silent_cells }: Overview): void {
     ["", controls],
   ];
   shown = rooms;
+  silent = silent_cells;
   fill(find("#rooms"), columns, rooms);
   const none = offset > 0 ? "No more rooms" : search.value.trim() ? "No room's name contains that" : "No rooms";
   say("#page", rooms.length > 0 ? `${offset + 1} to ${offset + rooms.length}` : none);

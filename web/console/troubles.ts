@@ -62,7 +62,7 @@ function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[
   ];
 }
 
-function notes(cluster: Cluster, { rooms }: Overview): string[] {
+function notes(cluster: Cluster, { unusual }: Overview): string[] {
   return [
     ...about(
       cluster.nodes,
@@ -75,12 +75,12 @@ function notes(cluster: Cluster, { rooms }: Overview): string[] {
       (names) => `Full: ${names}.`,
     ),
     ...about(
-      rooms.filter((now) => now.listeners > 0 && isOverBitrate(now)).map(({ room }) => room),
+      unusual.filter(isOverBitrate).map(({ room }) => room),
       () => true,
       (names) => `Far over the ${USUAL_KBIT} kbit/s that a cluster is sized by: ${names}. Lower the encoder's bitrate.`,
     ),
     ...about(
-      rooms.map(({ room }) => room),
+      unusual.map(({ room }) => room),
       (room) => room.floor.pending,
       (names) => `The floor is changing hands in ${names}.`,
     ),

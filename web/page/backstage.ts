@@ -3,6 +3,7 @@ import { Servers } from "./servers.js";
 
 /** Longer than the backend itself waits for the registry. */
 const CALL_MS = 10_000;
+const AGAIN_AFTER_MS = 1000;
 const TAG_LENGTH = 6;
 const TAG = new RegExp(` #[0-9a-z]{${TAG_LENGTH}}$`);
 
@@ -20,6 +21,11 @@ export class Backstage {
   /** The relay knows a participant by name alone, so each visit adds this to the name that was typed. */
   readonly #tag = Array.from({ length: TAG_LENGTH }, () => Math.floor(36 * Math.random()).toString(36)).join("");
 
+  /** Turns go one after another, or the release of one could end the next. */
+  #taking = Promise.resolve(0);
+  /** The last release, which is tried until it is answered or the floor is wanted again. */
+  #release = { done: Promise.resolve(), outdated: new AbortController() };
+
   private constructor(
     private readonly invitation: string,
     private readonly servers: Servers,
@@ -29,6 +35,7 @@ export class Backstage {
   static async find(invitation: string): Promise<Backstage> {
     const servers = new Servers();
     const response = await call(`${await servers.find()}/demo`, {});
+    if (response.status === 429 || response.status >= 500) throw new RelayError("unreachable");
     return new Backstage(invitation, servers, response.ok);
   }
 
@@ -43,18 +50,50 @@ export class Backstage {
     return { url: this.servers.urls, token: this.exists ? await post(server, path, this.invitation) : this.invitation };
   }
 
-  /** Returns the grant's number, or 0 if the floor is for somebody else to give. */
-  async takeFloor(pass: Pass): Promise<number> {
-    return this.exists ? Number(await post(await this.servers.find(), "floor", pass.token)) : 0;
+  /**
+   * Returns the grant's number, or 0 if the floor is for somebody else to give. A request that got no answer may still be
+   * granted, so it is repeated until it gets one or is called off.
+   */
+  async takeFloor(pass: Pass, calledOff: AbortSignal): Promise<number> {
+    if (!this.exists) return 0;
+    const take = () => this.#take(pass, calledOff);
+    this.#taking = this.#taking.then(take, take);
+    return this.#taking;
   }
 
-  /** Does nothing if somebody else has the floor by then. The first try starts at once, since the page may be closing. */
-  async release(pass: Pass, grant: number): Promise<void> {
-    if (!this.exists || grant === 0) return;
-    const at = (server: string) => post(server, `floor?release=${grant}`, pass.token);
-    await at(this.servers.urls[0] ?? "")
-      .catch(async (error) => error instanceof RelayError && at(await this.servers.find()))
-      .catch(() => {});
+  async #take(pass: Pass, calledOff: AbortSignal): Promise<number> {
+    this.#release.outdated.abort();
+    await this.#release.done;
+    let grant = 0;
+    try {
+      grant = Number(await this.#insist(`floor?turn=${crypto.randomUUID()}`, pass, calledOff));
+      return grant;
+    } finally {
+      if (calledOff.aborted) this.release(pass, grant);
+    }
+  }
+
+  /** Does nothing if somebody else has the floor by then. A grant of 0 stands for whichever is ours. */
+  release(pass: Pass, grant: number): void {
+    if (!this.exists) return;
+    this.#release.outdated.abort();
+    const outdated = new AbortController();
+    const answered = this.#insist(`floor?release=${grant}`, pass, outdated.signal, this.servers.urls[0]);
+    this.#release = { done: Promise.allSettled([this.#release.done, answered]).then(() => {}), outdated };
+  }
+
+  /** With a server to begin at, the first try starts at once, as it must if the page is closing. */
+  async #insist(path: string, pass: Pass, calledOff: AbortSignal, first?: string): Promise<string> {
+    for (let known = first; ; known = undefined) {
+      try {
+        const server = known ?? (await this.servers.find());
+        calledOff.throwIfAborted();
+        return await post(server, path, pass.token);
+      } catch (error) {
+        if (!(error instanceof RelayError) || error.isFinal || calledOff.aborted) throw error;
+      }
+      if (!known) await new Promise((resolve) => setTimeout(resolve, AGAIN_AFTER_MS));
+    }
   }
 }
 
@@ -64,6 +103,7 @@ async function post(server: string, path: string, token: string): Promise<string
   const body = await response.text();
   if (response.ok) return body;
   const reason = /^([a-z_]+): /.exec(body)?.[1];
+  if (!reason && [502, 504].includes(response.status)) throw new RelayError("unreachable");
   throw reason ? new RelayError(reason) : new Error(`That did not work: ${body.trim()}. Try again.`);
 }
 

@@ -26,6 +26,7 @@ const busy = new Set<string>();
 let visit = new AbortController();
 /** Why the last attempt to connect failed. */
 let setback: RelayError | undefined;
+let hearsAudio = false;
 let move = { text: "", untilMs: 0 };
 
 function element<T extends HTMLElement>(id: string): T {
@@ -70,7 +71,7 @@ function describeFloor(state: ConnectionState, status: Status | undefined): stri
 
 function describeNotice(state: ConnectionState, status: Status | undefined): string {
   if (state === "ended") return "";
-  if (!status && !turn && listener?.playsOn) return PLAYS_ON;
+  if (!status && !turn && listener && hearsAudio) return PLAYS_ON;
   if (!status) return setback ? describeWait(setback) : "";
   if (turn && !status.onAir) {
     return status.speaker === status.participant
@@ -213,6 +214,8 @@ setInterval(() => {
 setInterval(async () => {
   const latencyMs = await listener?.latencyMs();
   show("latency", latencyMs === undefined ? "–" : `${Math.round(latencyMs)} ms`);
+  hearsAudio = latencyMs !== undefined;
+  render();
 }, 1000);
 
 try {

@@ -21,7 +21,7 @@ export class Turn {
   /** On the wall clock, which goes on while the device sleeps. */
   #toldAtMs = Infinity;
   readonly #watchdog = setInterval(() => this.#watch(), 250);
-  #closed = false;
+  readonly #over = new AbortController();
 
   constructor(
     private readonly stream: MediaStream,
@@ -33,16 +33,15 @@ export class Turn {
   }
 
   async takeFloor(): Promise<void> {
-    this.#grant = Math.max(await this.backstage.takeFloor(this.pass), this.#grant);
-    if (this.#closed) await this.backstage.release(this.pass, this.#grant);
+    this.#grant = Math.max(await this.backstage.takeFloor(this.pass, this.#over.signal), this.#grant);
   }
 
   close(): void {
-    this.#closed = true;
+    this.#over.abort();
     clearInterval(this.#watchdog);
     this.speaker.close();
     for (const track of this.stream.getTracks()) track.stop();
-    void this.backstage.release(this.pass, this.#grant);
+    this.backstage.release(this.pass, this.#grant);
   }
 
   #watch(): void {

@@ -38,11 +38,6 @@ export class Listener extends Keeper {
     this.#onStream = options.onStream;
   }
 
-  /** Whether the room is still heard over the last connection, while no new one can be made. */
-  get playsOn(): boolean {
-    return this.link?.stillPlays === true;
-  }
-
   /** From capture to the end of this browser's buffer. Undefined while nobody speaks. */
   async latencyMs(): Promise<number | undefined> {
     return this.link?.latencyMs();
@@ -88,7 +83,6 @@ export class Listener extends Keeper {
 
   #watchFeed(link: Link, status: Status, nowMs: number): void {
     if (status.speakerState !== "unknown") {
-      if (this.#unfedSinceMs !== undefined && this.state === "reconnecting") link.stillPlays = true;
       this.#unfedSinceMs = undefined;
       return;
     }

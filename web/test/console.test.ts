@@ -2,14 +2,12 @@ import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { type Cluster, eventually } from "./support/cluster.js";
+import { diagnosis, findings, onScreen, openConsole, press } from "./support/operator.js";
 import { Studio } from "./support/studio.js";
 
 let studio: Studio;
 let cluster: Cluster;
 let admin: string;
-
-/** A small laptop's. */
-const SCREEN = { width: 1366, height: 700 };
 
 before(async () => {
   studio = await Studio.open(4); // The fourth of a cell has no other role.
@@ -19,26 +17,8 @@ before(async () => {
 
 after(() => studio.close());
 
-/** The browser does not know the cluster's own certificate authority. */
-async function logIn(t: TestContext, token?: string): Promise<Page> {
-  const page = await studio.browser.newPage({ ignoreHTTPSErrors: true, viewport: SCREEN });
-  t.after(() => page.close());
-  await page.goto(`https://127.0.0.1:${(await cluster.port("core-2")) + 2}/`);
-  await page.getByLabel("Token").fill(token ?? admin);
-  await press(page, "Log in");
-  return page;
-}
-
-function press(page: Page, name: string): Promise<void> {
-  return page.getByRole("button", { name, exact: true }).click();
-}
-
-/** Waits for a text, which must need no scrolling. */
-async function onScreen(page: Page, selector: string, text: string | RegExp): Promise<void> {
-  const found = page.locator(selector).getByText(text);
-  await found.waitFor();
-  const box = await found.boundingBox();
-  assert.ok(box && box.y >= 0 && box.y + box.height <= SCREEN.height, `${text} is out of view`);
+function logIn(t: TestContext, token = admin): Promise<Page> {
+  return openConsole(t, studio, token);
 }
 
 async function listen(t: TestContext, room: string, participant: string, node: string): Promise<Page> {
@@ -50,21 +30,6 @@ async function listen(t: TestContext, room: string, participant: string, node: s
 
 function roomNames(page: Page): Promise<string[]> {
   return page.locator("#rooms td:first-child").allInnerTexts();
-}
-
-async function diagnosis(page: Page, room: string, participant: string, expected: RegExp): Promise<string> {
-  await page.getByLabel("Room", { exact: true }).fill(room);
-  await page.getByLabel("Participant").fill(participant);
-  await press(page, "Check");
-  return findings(page, expected);
-}
-
-function findings(page: Page, expected: RegExp): Promise<string> {
-  return eventually(`a diagnosis like ${expected}`, async () => {
-    await page.locator("#findings tbody tr").first().waitFor();
-    const text = await page.locator("#findings").innerText();
-    return expected.test(text) ? text : undefined;
-  });
 }
 
 test("the console shows nothing to anybody but an admin", async (t) => {

@@ -119,3 +119,42 @@ test("listeners are told that the speaker's tab is gone", async (t) => {
   await zoe.crash();
   await fan.sees(/Zoë \(not connected\)/, 45_000);
 });
+
+test("a listener who still hears is not told that no server can take it", async (t) => {
+  const visit = await room(t);
+  const proxy = await TcpProxy.open(t, await studio.cluster.port(NODE));
+  await onAir(await visit("Zoë"));
+  const fan = await visit("Fan", proxy.url);
+  await fan.press("Listen");
+  await fan.hearsSpeech();
+  proxy.cut();
+  await fan.sees(/You still hear the room.*Reconnecting/s);
+});
+
+test("somebody who leaves before learning of their grant does not keep the floor", async (t) => {
+  const visit = await room(t);
+  const [max, fan] = [await visit("Max"), await visit("Fan")];
+  await fan.press("Listen");
+  await max.page.route(/v1\/whip/, () => {});
+  await max.page.route(/demo\/floor(?!\?release)/, (route) =>
+    route
+      .fetch()
+      .then(() => route.abort())
+      .catch(() => {}),
+  );
+  await max.press("Take the floor");
+  await fan.sees(/Max/);
+  await max.press("Leave the floor");
+  await fan.sees(/Nobody/);
+});
+
+test("somebody who takes the floor while the registry has no majority gets it afterwards", async (t) => {
+  const max = await (await room(t))("Max");
+  const signal = (name: NodeJS.Signals) => Promise.all(["core-2", "core-3"].map((n) => studio.cluster.signal(n, name)));
+  t.after(() => signal("SIGCONT"));
+  await max.page.route(/demo\/floor/, (route) => signal("SIGSTOP").then(() => route.continue()), { times: 1 });
+  const [answer] = await Promise.all([max.page.waitForResponse(/demo\/floor/), max.press("Take the floor")]);
+  assert.ok(!answer.ok());
+  await signal("SIGCONT");
+  await max.sees(ON_AIR, 40_000);
+});

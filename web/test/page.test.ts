@@ -57,7 +57,7 @@ test("of two who take the floor at once, one is on air and the other's microphon
   const [token] = await invitation();
   const both = [await visit(t, token, "Zoë"), await visit(t, token, "Max")];
   // Neither connects until both were granted the floor, so the first never sees that it had it.
-  const granted = Promise.all(both.map(({ page }) => page.waitForResponse(/demo\/floor$/)));
+  const granted = Promise.all(both.map(({ page }) => page.waitForResponse(/demo\/floor\?turn/)));
   for (const { page } of both) await page.route(/v1\/whip/, (route) => granted.then(() => route.continue()));
   await Promise.all(both.map((each) => each.press("Take the floor")));
   await granted;

@@ -23,7 +23,8 @@ public final class Endpoints {
             Endpoint.of("GET /v1/rooms", Read.ListRooms.class, Read.RoomPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}", Read.GetRoom.class, RoomInfo.class),
-            Endpoint.of("DELETE /v1/rooms/{room}", Write.EndRoom.class, RoomInfo.class),
+            Endpoint.of("DELETE /v1/rooms/{room}", Write.EndRoom.class, RoomInfo.class)
+                    .withDefaults(Map.of("expected_id", Write.EndRoom.ANY_ID)),
             Endpoint.of("PUT /v1/rooms/{room}/cells", Write.AssignCells.class, RoomInfo.class),
             Endpoint.of("PUT /v1/rooms/{room}/floor", Write.GrantFloor.class, RoomInfo.class)
                     .withDefaults(ANY_GRANT),

@@ -170,8 +170,8 @@ public final class RoomServer implements Machine, CellRecords {
 
     @Override
     public List<Server> servers() {
-        return directory.tenures().stream()
-                .map(tenure -> new Server(tenure.server(), tenure.claims(), lookout.vitals(tenure.server())))
+        return directory.listenersByServer().entrySet().stream()
+                .map(each -> new Server(each.getKey(), each.getValue(), lookout.vitals(each.getKey())))
                 .toList();
     }
 

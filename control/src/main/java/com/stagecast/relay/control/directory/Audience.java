@@ -38,7 +38,7 @@ final class Audience {
 
     void put(String participant, Assignment assignment) {
         Assignment before = assignments.put(participant, assignment);
-        if (assignment.holders().size() > 1) {
+        if (assignment.claimants().size() > 1) {
             shared.put(participant, assignment);
         } else {
             shared.remove(participant);
@@ -52,7 +52,7 @@ final class Audience {
         }
     }
 
-    /** Those with several holders. */
+    /** Those with several claims. */
     Map<String, Assignment> shared() {
         return shared;
     }

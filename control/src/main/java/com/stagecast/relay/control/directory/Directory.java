@@ -113,8 +113,20 @@ public final class Directory implements ReplicatedState {
         rooms.forEach((room, audience) -> audience.shared().forEach((participant, assignment) -> {
             List<Tenure> holders = assignment.holders();
             Seat.At seat = new Seat(room, participant).at(assignment.settled());
-            holders.subList(0, holders.size() - 1).forEach(holder -> action.accept(holder, seat));
+            holders.subList(0, Math.max(0, holders.size() - 1)).forEach(holder -> action.accept(holder, seat));
         }));
+    }
+
+    /** How many listeners each server has. One whom several claim counts only where it is listed. */
+    public Map<String, Integer> listenersByServer() {
+        Map<String, Integer> counts = new TreeMap<>();
+        tenures.forEach((server, tenure) -> counts.put(server, tenure.claims));
+        rooms.values()
+                .forEach(audience -> audience.shared().values().forEach(assignment -> {
+                    assignment.claimants().forEach(each -> counts.merge(each.server(), -1, Integer::sum));
+                    counts.merge(assignment.server(), 1, Integer::sum);
+                }));
+        return counts;
     }
 
     /** Tells this history of the directory from others, whose events had the same numbers. 0 until it is named. */

@@ -60,7 +60,8 @@ public sealed interface Read<A> extends Request<A> {
      * @param next the offset of the next page, or 0 on the last
      * @param deadAir the largest rooms with listeners whose holder is lost or silent, whatever was searched for
      */
-    record Overview(List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<String> silentCells) {}
+    record Overview(
+            List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<RoomNow> unusual, List<String> silentCells) {}
 
     /**
      * A room at this moment.

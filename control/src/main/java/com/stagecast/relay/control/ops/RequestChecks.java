@@ -80,7 +80,10 @@ public final class RequestChecks {
         return switch (write) {
             case Write.CreateRoom w ->
                 new Write.CreateRoom(Names.room(w.room()), cells(w.cells()), w.handoff(), Places.region(w.region()));
-            case Write.EndRoom w -> new Write.EndRoom(Names.room(w.room()));
+            case Write.EndRoom w -> {
+                require(w.expectedId() >= Write.EndRoom.ANY_ID, "a room's id cannot be negative");
+                yield new Write.EndRoom(Names.room(w.room()), w.expectedId());
+            }
             case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
             case Write.GrantFloor w ->
                 new Write.GrantFloor(Names.room(w.room()), Names.participant(w.speaker()), grant(w.expectedGrant()));

@@ -26,7 +26,14 @@ public sealed interface Write<A> extends Request<A> {
         }
     }
 
-    record EndRoom(String room) implements Write<RoomInfo> {}
+    /** With an id other than {@link #ANY_ID}, it spares a later room of the same name. */
+    record EndRoom(String room, long expectedId) implements Write<RoomInfo> {
+        public static final long ANY_ID = -1;
+
+        public EndRoom(String room) {
+            this(room, ANY_ID);
+        }
+    }
 
     record AssignCells(String room, List<String> cells) implements Write<RoomInfo> {}
 

@@ -164,20 +164,33 @@ final class Diagnoses {
                     + ". Only a token dated over a minute later admits them."
                     + (found.cell().isEmpty() ? " With one, they may have come and gone since." : "");
         } else if (!found.cell().isEmpty()) {
-            detail = "Was seated in " + found.cell() + ", and has left or lost the connection."
+            detail = "Was seated in " + found.cell()
+                    + (found.silentCells().isEmpty()
+                            ? ", and has left or lost the connection."
+                            : ", and is not there now.")
                     + (removed == null
                             ? ""
                             : " Their tokens from before " + Instant.ofEpochMilli(removed.atMs()) + " are void.");
         } else if (!found.silentCells().isEmpty()) {
-            detail = "Not in any cell that answers. These do not: " + String.join(", ", found.silentCells()) + ".";
+            detail = "Not in any cell that answers.";
         } else {
-            detail = "Not in the room in the last minute: they never joined, or left before that."
-                    + " If they are trying, the client's state says if its token was refused or every seat is taken.";
+            detail = "Not in the room in the last minute: they never joined, or left before that.";
+        }
+        if (!found.silentCells().isEmpty()) {
+            detail += " They may be in a cell that does not answer: " + String.join(", ", found.silentCells()) + ".";
+        }
+        if (!DrainRules.hasOpenServer(catalog, room)) {
+            detail += " Nobody can join, since the room has no voice server that is not drained.";
+        } else if (removed == null && found.cell().isEmpty()) {
+            detail += " If they are trying, the client's state says why it is refused.";
         }
         return new Finding("seat", false, detail);
     }
 
     private static Finding server(Read.Assignment found, CellSurvey.Replies<List<Server>> replies) {
+        if (!replies.byCell().containsKey(found.cell())) {
+            return new Finding("server", false, found.cell() + " does not say how " + found.server() + " is doing.");
+        }
         Vitals vitals = replies.byCell().getOrDefault(found.cell(), List.of()).stream()
                 .filter(server -> server.name().equals(found.server()))
                 .map(Server::vitals)

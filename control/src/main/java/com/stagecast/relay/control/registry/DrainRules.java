@@ -70,6 +70,10 @@ final class DrainRules {
         return areDrained(catalog, write.cells(), List.of());
     }
 
+    static boolean hasOpenServer(Catalog catalog, Room room) {
+        return catalog.nodes(Role.VOICE).stream().anyMatch(node -> room.allows(node.cell()) && isOpen(catalog, node));
+    }
+
     /** Whether a withdrawal would take the last open server from a room that has these cells. */
     static boolean shutsOut(Catalog catalog, Write<?> withdrawal, List<String> cells) {
         return areDrained(catalog, cells, targets(catalog, withdrawal)) && !areDrained(catalog, cells, List.of());

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 final class Overviews {
     private static final int SPEAKERS_SHOWN = 10;
 
+    /** As in the RoomOverBitrate alert. */
+    private static final int MOST_USUAL_KBIT = 48;
+
     private final Catalog catalog;
     private final ConnectedSpeakers speakers;
     private final CellSurvey survey;
@@ -64,12 +67,26 @@ final class Overviews {
                     .filter(room -> rolls.air(room) == Read.Air.LOST || rolls.air(room) == Read.Air.SILENT)
                     .limit(asked.limit())
                     .toList();
+            List<Room> unusual = Stream.concat(
+                            heard.stream()
+                                    .filter(room -> room.floor().pending())
+                                    .limit(asked.limit()),
+                            heard.stream()
+                                    .filter(room -> rolls.kbitPerS(room) > MOST_USUAL_KBIT)
+                                    .limit(asked.limit()))
+                    .distinct()
+                    .toList();
             Consumer<CellSurvey.Replies<List<Crowd>>> finish = counted -> {
                 Map<Long, Long> listeners = sum(counted);
                 done.accept(new Read.Overview(
-                        describe(page, listeners), next, describe(dead, listeners), counted.silentCells()));
+                        describe(page, listeners),
+                        next,
+                        describe(dead, listeners),
+                        describe(unusual, listeners),
+                        counted.silentCells()));
             };
-            List<Long> ids = Stream.concat(page.stream(), dead.stream())
+            List<Long> ids = Stream.of(page, dead, unusual)
+                    .flatMap(List::stream)
                     .map(Room::id)
                     .distinct()
                     .toList();

@@ -3,6 +3,7 @@ package com.stagecast.relay.server.node;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
@@ -86,14 +87,36 @@ final class DemoBackend implements AutoCloseable {
             return Refusals.of(Reason.WRONG_ROLE, 0);
         }
         String release = request.query("release");
-        Write<RoomInfo> write = release == null
-                ? new Write.GrantFloor(visitor.room(), visitor.participant())
-                : new Write.RevokeFloor(visitor.room(), Long.parseLong(release));
-        return switch (api().call(write)) {
+        Answer<RoomInfo> answer =
+                release == null ? grant(visitor, request.query("turn")) : release(visitor, Long.parseLong(release));
+        return switch (answer) {
             case Answer.Ok<RoomInfo> ok ->
                 Response.text(200, Long.toString(ok.value().floor().grant()));
-            case Answer.Failed<RoomInfo> failed -> Response.text(409, failed.message());
+            case Answer.Failed<RoomInfo> failed ->
+                failed.problem().isRetryable()
+                        ? Refusals.of(Reason.UNAVAILABLE, 0)
+                        : Response.text(409, failed.message());
         };
+    }
+
+    /** A turn is granted once, however often the page has to ask. */
+    private Answer<RoomInfo> grant(Claims visitor, @Nullable String turn) {
+        CompletableFuture<Answer<RoomInfo>> answer = new CompletableFuture<>();
+        Write.GrantFloor write = new Write.GrantFloor(visitor.room(), visitor.participant());
+        api().call(turn == null ? "" : "room-page " + turn, write, answer::complete);
+        return answer.join();
+    }
+
+    /** The grant is 0 from a page that never learnt whether it got one. */
+    private Answer<RoomInfo> release(Claims visitor, long grant) {
+        if (grant != 0) {
+            return api().call(new Write.RevokeFloor(visitor.room(), grant));
+        }
+        Answer<RoomInfo> now = api().call(new Read.GetRoom(visitor.room()));
+        return now instanceof Answer.Ok<RoomInfo> ok
+                        && ok.value().floor().speaker().equals(visitor.participant())
+                ? release(visitor, ok.value().floor().grant())
+                : now;
     }
 
     private synchronized ApiClient api() {

@@ -287,7 +287,7 @@ public final class RegistryState implements ReplicatedState {
         try {
             return switch (call.write()) {
                 case Write.CreateRoom w -> new Result.RoomIs(rooms.create(w, atMs));
-                case Write.EndRoom w -> new Result.RoomIs(speakers.onEnded(rooms.end(w.room(), atMs)));
+                case Write.EndRoom w -> new Result.RoomIs(speakers.onEnded(rooms.end(w, atMs)));
                 case Write.AssignCells w -> new Result.RoomIs(rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
                     new Result.RoomIs(rooms.setFloor(w.room(), w.speaker(), w.expectedGrant(), announced, atMs));

@@ -60,8 +60,13 @@ final class RoomRules {
         return announce(Event.Type.ROOM_CREATED, room, "", atMs);
     }
 
-    Room end(String name, long atMs) {
+    Room end(Write.EndRoom write, long atMs) {
+        String name = write.room();
         Room room = require(name);
+        if (write.expectedId() != Write.EndRoom.ANY_ID && write.expectedId() != room.id()) {
+            throw new RefusedException(
+                    Problem.NOT_FOUND, "that room has ended, and \"" + name + "\" is now another one");
+        }
         if (room.floor().isHeldBy(room.floor().speaker()) || room.notice().isGiven()) {
             fence(room);
         }

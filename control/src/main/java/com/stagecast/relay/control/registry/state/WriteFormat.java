@@ -21,7 +21,9 @@ final class WriteFormat {
                         .list(w.cells(), Writer::text)
                         .choice(w.handoff())
                         .text(w.region());
-            case Write.EndRoom w -> out.u8(2).text(w.room());
+            case Write.EndRoom w
+            when w.expectedId() == Write.EndRoom.ANY_ID -> out.u8(2).text(w.room());
+            case Write.EndRoom w -> out.u8(15).text(w.room()).varint(w.expectedId());
             case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
             case Write.GrantFloor w ->
                 out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
@@ -54,6 +56,7 @@ final class WriteFormat {
             case 12 -> new Write.CancelDrain(in.choice(Target.values()), in.text());
             case 13 -> new Write.PutWebhook(in.text(), in.text());
             case 14 -> new Write.RemoveWebhook(in.text());
+            case 15 -> new Write.EndRoom(in.text(), in.varint());
             default -> throw new MalformedException("unknown write");
         };
     }
