@@ -50,7 +50,8 @@ final class BrokerWatch {
 
     /** See {@link FenceMessage.Ack}. */
     boolean hasMissed(String broker, long notice) {
-        return answers.get(broker) instanceof Answers run && run.missedUpTo() >= notice;
+        Answers run = answers.get(broker);
+        return run != null && run.missedUpTo() >= notice;
     }
 
     boolean hasReached(String broker, long version) {

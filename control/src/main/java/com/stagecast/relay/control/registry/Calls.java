@@ -136,12 +136,12 @@ final class Calls {
 
     /** A removal is later than the last of the same participant, or it would not end the session that came between. */
     private long dateOf(Write<?> write) {
-        if (write instanceof Write.RemoveParticipant(String name, String participant)
-                && state.catalog().room(name) instanceof Room room
-                && state.catalog().removedParticipant(room.id(), participant) instanceof RemovedParticipant earlier) {
-            return Math.max(clock.nowMs(), earlier.atMs() + 1);
+        if (!(write instanceof Write.RemoveParticipant(String name, String participant))) {
+            return clock.nowMs();
         }
-        return clock.nowMs();
+        Room room = state.catalog().room(name);
+        RemovedParticipant earlier = room == null ? null : state.catalog().removedParticipant(room.id(), participant);
+        return earlier == null ? clock.nowMs() : Math.max(clock.nowMs(), earlier.atMs() + 1);
     }
 
     private void judge(Open open, Runnable judgement) {

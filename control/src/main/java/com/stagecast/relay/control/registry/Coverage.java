@@ -49,9 +49,8 @@ final class Coverage {
         }
 
         boolean names(Node broker, long forNs) {
-            return runs.get(broker.name()) instanceof Run run
-                    && run.lastNs() >= atNs
-                    && run.lastNs() - run.sinceNs() >= forNs;
+            Run run = runs.get(broker.name());
+            return run != null && run.lastNs() >= atNs && run.lastNs() - run.sinceNs() >= forNs;
         }
     }
 

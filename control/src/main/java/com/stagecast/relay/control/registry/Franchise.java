@@ -67,8 +67,10 @@ final class Franchise {
     void check(Write<?> write) {
         Predicate<String> goes = voter -> switch (write) {
             case Write.RemoveNode removal -> removal.name().equals(voter);
-            case Write.RemoveCell removal ->
-                catalog.node(voter) instanceof Node bridge && bridge.cell().equals(removal.name());
+            case Write.RemoveCell removal -> {
+                Node bridge = catalog.node(voter);
+                yield bridge != null && bridge.cell().equals(removal.name());
+            }
             default -> false;
         };
         for (Lane lane : Lane.values()) {

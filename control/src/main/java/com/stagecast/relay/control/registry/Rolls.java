@@ -91,7 +91,8 @@ final class Rolls {
             public void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
                 Speaker speaker = new Speaker(room, participant);
                 boolean fits = sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker);
-                if (catalog.room(room) instanceof Room known && known.floor().isHeldBy(participant)) {
+                Room known = catalog.room(room);
+                if (known != null && known.floor().isHeldBy(participant)) {
                     holdersByBroker
                             .computeIfAbsent(from.node(), _ -> new HashMap<>())
                             .merge(
@@ -99,7 +100,7 @@ final class Rolls {
                                     new Stay(nowNs, after(nowNs, 1)),
                                     (old, stay) -> new Stay(old.sinceNs(), stay.untilNs()));
                 }
-                if (fits && catalog.room(room) != null) {
+                if (fits && known != null) {
                     Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0, new Bitrate(0, 0)));
                     sightings.put(
                             speaker,
@@ -118,7 +119,8 @@ final class Rolls {
     }
 
     boolean isCalledBy(String broker) {
-        return runs.get(broker) instanceof Run run && isCurrent(run);
+        Run run = runs.get(broker);
+        return run != null && isCurrent(run);
     }
 
     /** Whether the holder of one of a slot's rooms has had the time to reach both brokers, and has reached only this one. */

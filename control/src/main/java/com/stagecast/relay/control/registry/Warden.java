@@ -114,7 +114,8 @@ final class Warden {
 
     /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */
     private boolean standsIn(Slot twin, Node holder) {
-        return catalog.node(twin.broker()) instanceof Node broker
+        Node broker = catalog.node(twin.broker());
+        return broker != null
                 && brokers.steadyNs(broker.name()) >= BrokerWatch.SILENT_AFTER_NS
                 && env.nowNs() - tenure(twin).sinceNs >= STEADY_NS
                 && !proposer.isOnItsWay(deposal(twin))

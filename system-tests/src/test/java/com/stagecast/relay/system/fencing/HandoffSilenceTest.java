@@ -150,6 +150,23 @@ class HandoffSilenceTest {
         }
     }
 
+    /** The first successor's turn is called off, and the restarted broker counts 420 ms from its start. */
+    @Test
+    @KnownIssue("a second grant beside a restart")
+    void carriesOnThroughASecondGrantJustAfterABrokerRestarted() {
+        Stage stage = new Stage(3, 1);
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(330 * MS);
+        stage.restart("broker-a1");
+
+        stage.grant("cat");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.longestGapNs("cell-1"))
+                .as("a second grant beside a restart")
+                .isLessThan(GOAL_NS);
+    }
+
     /** Closely while the messages fly, and then through the wait for the deadline. */
     private static long[] moments() {
         return LongStream.concat(

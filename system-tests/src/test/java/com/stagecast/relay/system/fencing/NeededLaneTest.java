@@ -142,6 +142,20 @@ class NeededLaneTest {
         assertThat(stage.await(_ -> true)).isLessThan(1500 * MS);
     }
 
+    @Test
+    @KnownIssue("with the far lane left")
+    void aLaneWhoseTrueDelayIsUnder250MsCarriesTheRoom() {
+        Stage stage = new Stage(3, 1);
+        stage.harm((from, to, _) -> from.startsWith("broker-b") != to.startsWith("broker-b") ? 110 * MS : 0);
+        stage.restart("broker-b1"); // so that nobody remembers its clock from near by
+        stage.world.runFor(6 * SECOND);
+
+        stage.kill("broker-a1");
+        stage.world.runFor(4 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1")).as("with the far lane left").isLessThan(500 * MS);
+    }
+
     private static List<Slot> slots(Stage stage) {
         return List.of(stage.slot(Lane.A), stage.slot(Lane.B));
     }
