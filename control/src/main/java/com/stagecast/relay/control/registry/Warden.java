@@ -106,10 +106,10 @@ final class Warden {
 
     /** A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours. */
     private boolean isNeeded(Slot slot, Node holder) {
-        boolean mayHaveLease = brokers.isAnswering(holder.name()) || !coverage.isOutvoted(holder);
-        return mayHaveLease
-                && coverage.mayReachAnyCell(holder)
-                && !placement.twins(slot).stream().allMatch(twin -> standsIn(twin, holder));
+        boolean carriesNothing = brokers.isAnswering(holder.name())
+                ? brokers.steadyNs(holder.name()) >= STEADY_NS && !coverage.mayReachAnyCell(holder)
+                : coverage.isOutvoted(holder);
+        return !carriesNothing && !placement.twins(slot).stream().allMatch(twin -> standsIn(twin, holder));
     }
 
     /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */

@@ -106,6 +106,18 @@ class BrokerReplacementTest {
     }
 
     @Test
+    void deposesNobodyWhoseBarrierCouldNotPass() {
+        Slot before = stage.slot(Lane.A);
+        stage.harm(Stage.Harm.between("registry", "cell"));
+        stage.world.runFor(2 * SECOND);
+
+        stage.pause("broker-a1");
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.slot(Lane.A)).isEqualTo(before);
+    }
+
+    @Test
     void deposesNobodyForSilenceWhileTheRegistryWasPaused() {
         List<Slot> before = List.of(stage.slot(Lane.A), stage.slot(Lane.B));
 
@@ -124,6 +136,27 @@ class BrokerReplacementTest {
         stage.world.runFor(3 * SECOND);
 
         assertThat(List.of(stage.slot(Lane.A), stage.slot(Lane.B))).isEqualTo(before);
+    }
+
+    /** No room's other lane has a say in these slots. */
+    @Test
+    void deposesNoIdleBrokerForThePauseEither() {
+        Stage pool = new Stage(4, 3);
+        List<Slot> before = List.copyOf(pool.catalog().slots());
+        pool.delay("broker-b2", 99 * MS);
+        pool.world.runFor(SECOND);
+        List<String> members = pool.cluster.nodes(Role.REGISTRY).stream()
+                .map(each -> each.node().name())
+                .toList();
+
+        for (int pauses = 0; pauses < 5; pauses++) {
+            members.forEach(pool::pause);
+            pool.world.runFor(6 * SECOND);
+            members.forEach(pool::resume);
+            pool.world.runFor(3 * SECOND + 17 * MS);
+        }
+
+        assertThat(pool.catalog().slots()).containsExactlyElementsOf(before);
     }
 
     @Test

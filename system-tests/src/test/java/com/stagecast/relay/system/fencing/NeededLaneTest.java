@@ -4,10 +4,13 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,27 @@ class NeededLaneTest {
         stage.world.runFor(5 * SECOND);
 
         assertThat(slots(stage)).isEqualTo(before);
+    }
+
+    @Test
+    void takesNoBrokerForIdleBeforeTheBridgesHaveReportedAgain() {
+        for (long cutNs = 6 * SECOND; cutNs < 6200 * MS; cutNs += 40 * MS) {
+            Stage stage =
+                    new Stage(Scale.of(1, 3, 100), 1, RoomInfo.Handoff.BARRIER); // its seconds report by themselves
+            List<Slot> before = slots(stage);
+            stage.harm((from, to, _) -> from.startsWith("registry") != to.startsWith("registry") ? Harm.LOST : 0);
+            stage.world.runFor(cutNs);
+
+            stage.harm((from, to, _) -> (from.equals("broker-a1") && to.startsWith("registry"))
+                            || (from.equals("cell-1-bridge-a1") && to.contains("directory"))
+                    ? Harm.LOST
+                    : 0);
+            stage.world.runFor(300 * MS);
+            stage.harm(Harm.NONE);
+            stage.world.runFor(3 * SECOND);
+
+            assertThat(slots(stage)).isEqualTo(before);
+        }
     }
 
     @Test
@@ -147,7 +171,7 @@ class NeededLaneTest {
     void aLaneWhoseTrueDelayIsUnder250MsCarriesTheRoom() {
         Stage stage = new Stage(3, 1);
         stage.harm((from, to, _) -> from.startsWith("broker-b") != to.startsWith("broker-b") ? 110 * MS : 0);
-        stage.restart("broker-b1"); // so that nobody remembers its clock from near by
+        List.of("broker-b1", "broker-b2").forEach(stage::restart); // or their clocks are known from near by
         stage.world.runFor(6 * SECOND);
 
         stage.kill("broker-a1");

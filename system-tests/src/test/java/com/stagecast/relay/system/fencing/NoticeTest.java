@@ -102,6 +102,24 @@ class NoticeTest {
     }
 
     @Test
+    void takesNoWordOnTheNoticeForWordOnARevocation() {
+        stage.harm(Harm.between("registry", "broker-b"));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(50 * MS);
+        stage.starve("broker-a1");
+        stage.deafen("ann");
+        stage.begin(new Write.RevokeFloor(ROOM));
+        stage.world.runFor(20 * MS);
+        stage.harm(Harm.NONE);
+
+        stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        int played = stage.played.size();
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.played).hasSize(played);
+    }
+
+    @Test
     void holdsASecondSuccessorBehindTheFirstWhoStartsBeyondACut() {
         stage.begin(new Write.GrantFloor(ROOM, "bob"));
         stage.world.runFor(100 * MS);
