@@ -6,8 +6,10 @@
 
 **Cause.** ffmpeg stops sending when a DTLS record arrives after its handshake has ended. The node sent a flight as several datagrams, so ffmpeg could finish in the middle of a repeat, and it repeated after 250 ms, so a far encoder always got one.
 
-**Fix.** A flight is one datagram. Towards a passive offer, such as ffmpeg's, the first repeat waits for the second that RFC 6347 advises. If ffmpeg's own last flight is lost, the node must repeat, and ffmpeg still stops.
+**Fix.** A flight is one datagram. That mends the loss of the node's flight.
 
-**Cost.** A lost handshake datagram costs such an encoder 1 s, not 250 ms.
+**Still open.** ffmpeg stops if its round trip is over 250 ms, or its own last flight is lost. Waiting the second that RFC 6347 advises before a repeat mended the far link. But the browser test of a hand-off, which runs on nodes that have just started, then heard nothing in 3 runs of 4, against none of 2 without the wait. The cause was not found, and the wait was taken out.
 
-**Test.** `DtlsSessionTest`, for the one datagram. The timer was checked only with ffmpeg itself.
+**Cost.** None.
+
+**Test.** `DtlsSessionTest`.

@@ -50,14 +50,9 @@ public final class DtlsSession {
 
     /** Does nothing if it was called before. */
     public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
-        start(identity, peerFingerprint, asClient, false);
-    }
-
-    /** A patient one waits as long as RFC 6347 advises before it repeats a flight, and not a quarter of that. */
-    public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient, boolean patient) {
         if (handshake == null) {
-            handshake = Thread.startVirtualThread(
-                    () -> negotiate(new Negotiation(identity, peerFingerprint, patient), asClient));
+            handshake =
+                    Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
         }
     }
 

@@ -40,17 +40,12 @@ import org.jspecify.annotations.Nullable;
 final class Negotiation {
     private static final int FIRST_RESEND_MS = 250;
 
-    /** A repeat that reaches ffmpeg after its handshake has ended stops its audio, so a far one must not get any. */
-    private static final int PATIENT_RESEND_MS = 1000;
-
-    private final int firstResendMs;
     private final DtlsIdentity identity;
     private final byte[] peerFingerprint;
     private Profile profile = Profile.AES_128_GCM;
     private @Nullable SrtpKeys keys;
 
-    Negotiation(DtlsIdentity identity, byte[] peerFingerprint, boolean patient) {
-        firstResendMs = patient ? PATIENT_RESEND_MS : FIRST_RESEND_MS;
+    Negotiation(DtlsIdentity identity, byte[] peerFingerprint) {
         this.identity = identity;
         this.peerFingerprint = peerFingerprint;
     }
@@ -117,7 +112,7 @@ final class Negotiation {
 
         @Override
         public int getHandshakeResendTimeMillis() {
-            return firstResendMs;
+            return FIRST_RESEND_MS;
         }
 
         @Override
@@ -174,7 +169,7 @@ final class Negotiation {
 
         @Override
         public int getHandshakeResendTimeMillis() {
-            return firstResendMs;
+            return FIRST_RESEND_MS;
         }
 
         @Override

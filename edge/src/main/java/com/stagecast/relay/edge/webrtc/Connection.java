@@ -163,8 +163,7 @@ public final class Connection {
 
         void startWith(Address from) {
             peer = from;
-            boolean patient = asClient; // an offer that is passive is an encoder's, such as ffmpeg's
-            session.start(identity, peerFingerprint, asClient, patient);
+            session.start(identity, peerFingerprint, asClient);
         }
 
         @Override
