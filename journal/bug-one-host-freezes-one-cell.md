@@ -6,8 +6,11 @@
 
 **Cause.** The bridge was the lane's only voter, so the two could have been carrying on together behind a cut. No wait could rule that out.
 
-**Fix.** The leader gives a lone bridge two seconds, voice servers on two other machines. The three vote as three cells do. The bridge
-passes requests and votes between the brokers and its seconds.
+**Fix.** The leader gives a lone bridge two seconds, voice servers on two other machines. A lease takes the bridge and either second, so both
+seconds can block it without the bridge. The bridge passes requests and votes between the brokers and its seconds.
+
+**Tried first.** Any two of the three, as with cells. That let a restarted bridge catch up without the registry, but losing two voice servers for good, as in a
+reshuffle, then froze the floor: a worse fault than the one it mended. `handsOffInOneCellThatHasLostBothOfABridgesSeconds` shows it.
 
 **Rejected, and not built.** The other lane's bridge as a voter has no link to this lane's brokers. Taking an operator's removal as
 proof of death would let a host that is only cut off play a fenced speaker.
@@ -15,9 +18,8 @@ proof of death would let a host that is only cut off play a fenced speaker.
 **Still open.** A cell on one or two machines has no seconds. With two, the survivor cannot tell a dead peer from a cut, so either its
 audio or the hand-off must wait for the other, and we keep the audio.
 
-**Cost.** A new log command and a longer catalog entry for the cell, which older builds cannot read. A hand-off in one cell waits for a
-voice server's catalog, up to 10 ms more. With the registry down, a lane needs two of its three voters, where it needed its bridge. With two of
-them down, hand-offs wait. Not measured on real servers.
+**Cost.** A new log command and a longer catalog entry for the cell, which older builds cannot read. With the registry down, a lane needs one of its seconds as well as its bridge.
+With the bridge and a second both down, hand-offs wait, where the broker's word used to do. Not measured on real servers.
 
 **Tests.** `VotersTest.handsOffInOneCellThatHasLostAHostWithALanesBrokerAndBridge`, `endsTheLeaseOfSuchAHostWhenItIsOnlyCutOff`, and
 for what is open `handsOffInOneCellOfTwoMachinesThatHasLostALanesBrokerAndBridge`.

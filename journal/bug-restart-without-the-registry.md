@@ -15,7 +15,7 @@ those then reports it too, and the registry counts two where there is one. So re
 count together only within 2 s. A voter takes a broker's word only 3 s after its start, when those reports and the leases of that time are over.
 
 **Still open.** With two cells a lease needs both, and either may be the only one that had a fence, so nobody but the registry can vouch
-for it. The same holds for a lone voter. It would take a disk, and a way to tell an old disk from a current one.
+for it. The same holds for the only cell's bridge, and for its broker if it has no seconds. It would take a disk, and a way to tell an old disk from a current one.
 
 **Cost.** A report that takes over 2 s to be read passes no barrier.
 

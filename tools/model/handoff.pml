@@ -4,7 +4,7 @@
  * One lane is enough. The other can only make the registry wait longer or move this lane's deadline, so here the registry
  * moves it whenever it likes, and the successor is played at the first moment that this lane allows.
  * Any step may be put off for ever, which stands for pauses, cuts and loss. Timers count down on a common tick.
- * A cell stands for any voter, so three are also one cell's bridge with its seconds.
+ * With three CELLS, LEAD may name one as a lone cell's bridge, and the others are then its seconds.
  * To stay small enough, deadlines move only with under three CELLS, and two LEADERS are tried with none. A run has one PART.
  * FAULT plants one of the mistakes below; tools/model/run tries them all.
  */
@@ -25,7 +25,8 @@
 #define CATCHES_UP_EARLY 14      /* a restarted bridge takes a broker's word too soon */
 #define VOUCHES_WITHOUT_LEASE 15 /* or that of a broker with no lease */
 #define OLD_PROMISE_COUNTS 16    /* a promise is counted after its notice was given again */
-#define NEVER_FINISHES 17        /* no fault: it asserts that the successor is never played after a moved deadline */
+#define SECONDS_GRANT 17         /* a lease without their bridge */
+#define NEVER_FINISHES 18        /* no fault: it asserts that the successor is never played after a moved deadline */
 
 #define BARRIER 0
 #define CATCH_UP 1 /* a restarted bridge may catch up from the broker; the one fence is plain */
@@ -50,7 +51,13 @@
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define TICK(t) t = (t > 0 && t != NONE -> t - 1 : t)
 #define REACHED(v) ((told[0] >= v) + (told[1] >= v) + (told[2] >= v) + (told[3] >= v))
+#ifdef LEAD
+#define BLOCKS(v) (told[LEAD] >= v || REACHED(v) >= 2)
+#define DECIDES (votes >> LEAD & 1 || FAULT == SECONDS_GRANT)
+#else
 #define BLOCKS(v) (CELLS == 0 || REACHED(v) >= BLOCKING)
+#define DECIDES 1
+#endif
 #define BLOCKED(v) (committed >= v && (PART == CATCH_UP -> blocked : BLOCKS(v)))
 #define MAY_ASK(v) (committed >= v && (BLOCKED(v) || FAULT == ASKS_BEFORE_CELLS))
 
@@ -130,7 +137,7 @@ active proctype world() {
 
   /* Leases, from the cells and from the registry's log. */
   :: d_step { CELLS > 0 -> asking = LEASE; votes = 0; votedVersion = 0 }
-  :: d_step { (votes & 1) + (votes >> 1 & 1) + (votes >> 2 & 1) + (votes >> 3 & 1) >= MAJORITY &&
+  :: d_step { (votes & 1) + (votes >> 1 & 1) + (votes >> 2 & 1) + (votes >> 3 & 1) >= MAJORITY && DECIDES &&
        (version >= votedVersion || FAULT == LEASE_WITHOUT_VERSION) -> lease = MAX(lease, asking) }
   :: d_step { version == committed -> lease = LEASE }
 

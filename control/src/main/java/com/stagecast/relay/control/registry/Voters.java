@@ -121,8 +121,7 @@ final class Voters {
 
     /** Whether enough of a lane's voters are heard for a barrier to pass. */
     boolean areInTouch(Lane lane) {
-        List<String> voters = Electorate.of(catalog, lane);
-        return voters.stream().filter(this::isHeard).count() >= blockingSetSize(voters);
+        return ofBlockingSet(Electorate.of(catalog, lane), voter -> isHeard(voter) ? 1 : 0) > 0;
     }
 
     /**
@@ -162,10 +161,16 @@ final class Voters {
      * version that they had yet to get.
      */
     private long reachedByBlockingSet(List<String> voters) {
-        long[] versions = voters.stream().mapToLong(this::version).sorted().toArray();
-        return voters.isEmpty()
-                ? Long.MAX_VALUE
-                : reachedTogether.merge(voters, versions[versions.length - blockingSetSize(voters)], Math::max);
+        return reachedTogether.merge(voters, ofBlockingSet(voters, this::version), Math::max);
+    }
+
+    /** The highest value that all of some blocking set have. */
+    private static long ofBlockingSet(List<String> voters, ToLongFunction<String> value) {
+        if (Electorate.isSeconded(voters)) {
+            return Electorate.blocked(voters, value);
+        }
+        long[] values = voters.stream().mapToLong(value).sorted().toArray();
+        return voters.isEmpty() ? Long.MAX_VALUE : values[values.length - blockingSetSize(voters)];
     }
 
     /**

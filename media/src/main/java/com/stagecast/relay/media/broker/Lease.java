@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.ToLongFunction;
 
 /**
  * A broker's permission to forward. It comes from the registry or from a majority of the lane's {@link Electorate}, runs
@@ -118,12 +119,11 @@ final class Lease {
     private void reckon() {
         reckonedVersion = mesh.catalog().version();
         List<String> voters = Electorate.of(mesh.catalog(), lane);
-        long[] votes = voters.stream()
-                .mapToLong(
-                        voter -> byVoter.containsKey(voter) ? byVoter.get(voter).untilNs(reckonedVersion) : 0)
-                .sorted()
-                .toArray();
-        long byCells = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];
+        ToLongFunction<String> vote =
+                voter -> byVoter.containsKey(voter) ? byVoter.get(voter).untilNs(reckonedVersion) : 0;
+        long[] votes = voters.stream().mapToLong(vote).sorted().toArray();
+        long byMajority = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];
+        long byCells = Electorate.isSeconded(voters) ? Electorate.granted(voters, vote) : byMajority;
         long byRegistry = registry.untilNs(reckonedVersion);
         // A lone voter may have missed a fence that passed on this broker's word before it restarted.
         untilNs = voters.size() == 1 && byRegistry == 0 ? 0 : Math.max(byCells, byRegistry);

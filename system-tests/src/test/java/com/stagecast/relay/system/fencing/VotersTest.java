@@ -79,6 +79,33 @@ class VotersTest {
     }
 
     @Test
+    void handsOffInOneCellThatHasLostBothOfABridgesSeconds() {
+        Stage stage = oneCell(5);
+        List<String> lost = stage.catalog().cell("cell-1").seconds(Lane.A);
+        lost.forEach(stage::kill);
+
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
+        stage.world.runFor(12 * SECOND);
+        assertThat(stage.catalog().cell("cell-1").seconds(Lane.A)).hasSize(2).doesNotContainAnyElementsOf(lost);
+    }
+
+    @Test
+    void givesNoLeaseFromSecondsWhoMissedAFenceThatTheirBridgeForgot() {
+        Stage stage = oneCell(3);
+        String[] behind = {"cell-1-voice-2", "cell-1-voice-3", "broker-b2", "ann"};
+        stage.isolate(behind);
+        stage.grant("bob");
+
+        stage.isolate(behind[0], behind[1], behind[2], behind[3], "broker-a1", "cell-1-bridge-a1");
+        List.of("broker-a1", "cell-1-bridge-a1").forEach(stage::restart);
+        stage.world.runFor(8 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+        assertThat(stage.cluster.node("broker-a1").counter("dropped_total:no_lease"))
+                .isPositive();
+    }
+
+    @Test
     void endsTheLeaseOfSuchAHostWhenItIsOnlyCutOff() {
         Stage stage = oneCell(3);
         stage.isolate("broker-a1", "cell-1-bridge-a1", "cell-1-voice-1", "ann");
@@ -109,7 +136,7 @@ class VotersTest {
 
         stage.cluster.layout().nodes().stream()
                 .map(node -> node.name())
-                .filter(name -> name.matches(cells == 1 ? ".*(broker|bridge|voice).*" : ".*(broker|bridge).*"))
+                .filter(name -> name.matches(cells == 1 ? ".*(broker|voice).*" : ".*(broker|bridge).*"))
                 .forEach(name -> {
                     stage.restart(name);
                     stage.world.runFor(5 * SECOND);
