@@ -10,4 +10,4 @@
 
 **Cost.** A client whose UDP was out only briefly may stay on WebSocket.
 
-**Test.** `recovery.test.ts`: a network that starts to block UDP.
+**Test.** `recovery.test.ts`: a network that starts to block UDP. `transports.test.ts` has the way back.

@@ -34,8 +34,11 @@ export class Speaker extends Keeper {
     const { line, ready } = link.openLine(new URL("speak", base), token);
     await ready;
     await encodeMicrophone(link, this.#track, (packet, captureMs) => {
+      const serverMs = line.clock.toServerMs(captureMs);
+      // Undated, it would be numbered and then dropped, and the frames after it would wait for it.
+      if (serverMs === 0) return;
       const message = new Uint8Array(8 + packet.byteLength);
-      new DataView(message.buffer).setBigUint64(0, BigInt(Math.floor(1000 * line.clock.toServerMs(captureMs))));
+      new DataView(message.buffer).setBigUint64(0, BigInt(Math.floor(1000 * serverMs)));
       packet.copyTo(message.subarray(8));
       line.send(message);
     });

@@ -92,6 +92,15 @@ test("a WebSocket listener whose clock is set forward learns the server's anew a
   await studio.hears(page, "ana");
 });
 
+test("a WebSocket speaker whose clock is set forward sends no frame without a date", async (t) => {
+  const page = await studio.page(t);
+  const token = await studio.cluster.token(await studio.room(), "ana", "speaker");
+  const url = await studio.cluster.url(FIRST);
+  await page.evaluate((given) => probe.speak({ ...given, transport: "websocket" }), { url, token });
+  await eventually("the air", () => page.evaluate(() => probe.speaker?.status?.onAir));
+  assert.ok(!(await page.evaluate(() => probe.datesAfterClockStep(35))).includes(0));
+});
+
 test("a WebSocket listener leaves a cell that has lost its feed", async (t) => {
   const room = await studio.room();
   await studio.cast(t, room, "ana", "cell-1-1");

@@ -134,6 +134,21 @@ export class Probe {
     });
   }
 
+  /** Sets the wall clock forward after every tenth frame that the speaker sends, and returns their capture times. */
+  datesAfterClockStep(frames: number): Promise<number[]> {
+    const { send } = WebSocket.prototype;
+    const now = Date.now;
+    const datesUs: number[] = [];
+    Date.now = () => now() + 100 * Math.floor(datesUs.length / 10);
+    return new Promise((resolve) => {
+      WebSocket.prototype.send = function (data) {
+        send.call(this, data);
+        if (!(data instanceof Uint8Array)) return;
+        if (datesUs.push(Number(new DataView(data.buffer).getBigUint64(0))) === frames) resolve([...datesUs]);
+      };
+    });
+  }
+
   /** Notes every frame that a bare WebSocket brings. */
   countFrames(url: string, token: string): void {
     const socket = new WebSocket(`${url.replace("http", "ws")}/v1/listen`);
