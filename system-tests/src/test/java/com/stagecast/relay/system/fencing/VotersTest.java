@@ -184,6 +184,21 @@ class VotersTest {
     }
 
     @Test
+    @KnownIssue("the lane whose seconds restarted")
+    void carriesOnInOneCellWhenBothSecondsRestartTogetherWithTheRegistryDown() {
+        Stage stage = oneCell(3);
+        List<String> seconds = stage.catalog().cell("cell-1").seconds(Lane.A);
+        stage.killRegistry();
+
+        seconds.forEach(stage::restart);
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1"))
+                .as("the lane whose seconds restarted")
+                .isPositive();
+    }
+
+    @Test
     @KnownIssue("a grant on two machines")
     void handsOffInOneCellOfTwoMachinesThatHasLostALanesBrokerAndBridge() {
         Stage stage = oneCell(2);
