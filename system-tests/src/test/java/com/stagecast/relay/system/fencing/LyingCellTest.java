@@ -12,8 +12,10 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +24,16 @@ class LyingCellTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 5, 6})
     void cannotMakeAnotherCellPlayAFencedSpeaker(int cells) {
+        handOffBesideALiar(cells);
+    }
+
+    @Test
+    @KnownIssue("fenced frames")
+    void cannotDoSoAmongThreeCellsEither() {
+        handOffBesideALiar(3);
+    }
+
+    private static void handOffBesideALiar(int cells) {
         Stage stage = new Stage(cells, 1);
         Stream<String> bareMajority = IntStream.rangeClosed(0, cells / 2).mapToObj(Layout::cellName);
         stage.isolate(Stream.concat(bareMajority, Stream.of("broker-a1", "ann")).toArray(String[]::new));
@@ -32,7 +44,7 @@ class LyingCellTest {
         stage.heal();
         stage.world.runFor(4 * SECOND);
 
-        assertThat(stage.fencedFrames()).isEmpty();
+        assertThat(stage.fencedFrames()).as("fenced frames").isEmpty();
         assertThat(stage.turns("cell-2")).containsExactly("ann", "bob");
     }
 
