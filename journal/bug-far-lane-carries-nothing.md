@@ -10,4 +10,4 @@ hops is charged 220 ms, less at most 50 between regions, and the frame looks too
 **Not fixed.** Crediting the speaker's hop as a hop between regions is credited would bring this lane under the limit. It was not built: a speaker's link is the one
 most likely to be lopsided, and the credit would then have frames played late and after their successor's. No exchange of messages can tell the two cases apart.
 
-**Test.** `NeededLaneTest.aLaneWhoseTrueDelayIsUnder250MsCarriesTheRoom`, which is expected to fail.
+**Test.** `KnownLaneGapsTest.aLaneWithATrueDelayOf220MsCarriesTheRoom`, which is expected to fail.

@@ -10,7 +10,6 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,20 +163,6 @@ class NeededLaneTest {
         stage.world.runUntil(() -> stage.slot(Lane.A).broker().equals("broker-a2"), 10 * SECOND);
 
         assertThat(stage.await(_ -> true)).isLessThan(1500 * MS);
-    }
-
-    @Test
-    @KnownIssue("with the far lane left")
-    void aLaneWhoseTrueDelayIsUnder250MsCarriesTheRoom() {
-        Stage stage = new Stage(3, 1);
-        stage.harm((from, to, _) -> from.startsWith("broker-b") != to.startsWith("broker-b") ? 110 * MS : 0);
-        List.of("broker-b1", "broker-b2").forEach(stage::restart); // or their clocks are known from near by
-        stage.world.runFor(6 * SECOND);
-
-        stage.kill("broker-a1");
-        stage.world.runFor(4 * SECOND);
-
-        assertThat(stage.longestGapNs("cell-1")).as("with the far lane left").isLessThan(500 * MS);
     }
 
     private static List<Slot> slots(Stage stage) {
