@@ -92,3 +92,114 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The final at its full size, and the stampede that was in its way](the-final-at-full-size.md)
 - [Climbing from one machine to a full cell](climbing-to-a-cell.md)
 - [The runs of 0.1.0](runs-of-0.1.0.md)
+
+## Bugs
+
+One note for each: who found it, how it showed, its cause, the fix, what that costs, and the test.
+
+- [A follower acknowledged an entry that it had not synced](bug-acknowledged-before-sync.md)
+- [`BrokerSlotVacant` stayed quiet when all brokers died](bug-all-brokers-dead-no-alert.md)
+- [A restore took another cluster's backup](bug-another-clusters-backup.md)
+- ["Leave the floor" put somebody on air](bug-back-button-opens-microphone.md)
+- [A backup to a pipe replaced the pipe](bug-backup-replaces-pipe.md)
+- [Losing one broker put the backup on air](bug-broker-loss-swaps-source.md)
+- [A broker that answered the registry but reached no cell was never replaced](bug-broker-that-reaches-no-cell.md)
+- [A step of a browser's clock cost over a second of audio](bug-browser-clock-step.md)
+- [A proxy's 429 ended browser listeners for good](bug-browser-ends-on-proxy-429.md)
+- [A browser that lost UDP after connecting never turned to WebSocket](bug-browser-no-fallback.md)
+- [A browser speaker stayed on a node that reached no broker](bug-browser-speaker-never-moves.md)
+- [A browser speaker was handed a pass that was already old](bug-browser-speakers-old-pass.md)
+- [A browser on WebSocket stayed, silent, in a cell without a feed](bug-browser-stays-in-unfed-cell.md)
+- [A group whose disk had been full never elected a leader again](bug-candidate-on-a-full-disk.md)
+- [Removing a cell while a bridge elsewhere was down froze every floor](bug-cell-removal-freezes-the-floor.md)
+- [The console's dialogs could act on, or speak of, another room](bug-console-ends-the-wrong-room.md)
+- [Five wrong or missing statements in the console](bug-console-says-what-is-not-so.md)
+- [Requests that are costly to parse held up audio, and kept newcomers out](bug-costly-requests-stall-audio.md)
+- [Listeners of a server that was cut from its directory lost their assignments](bug-cut-off-server-loses-assignments.md)
+- [A directory's replaced leader went on answering lists](bug-deposed-directory-answers.md)
+- [The diagnosis gave causes that it could not know](bug-diagnosis-guesses.md)
+- [DTMF was taken for Opus, and padding hid Opus](bug-dtmf-heard-as-audio.md)
+- [A node that was behind took a name for the ended room](bug-ended-room-by-name.md)
+- [The end of a room succeeded while its holder stayed on air](bug-ended-room-plays-on.md)
+- [A wait for audio that never ended was in no histogram](bug-endless-gap-uncounted.md)
+- [A step of `keys rotate-cluster` that failed was recorded](bug-failed-key-step-is-recorded.md)
+- [A lane with a true delay of 220 ms carries nothing (open)](bug-far-lane-carries-nothing.md)
+- [A place in another cluster's events was not told `missed`](bug-foreign-place-not-missed.md)
+- [A frame of no duration threw on every voice server](bug-frame-of-no-duration.md)
+- [A follower's full disk ran the leader out of memory](bug-full-disk-kills-leader.md)
+- [New brokers numbered the holder below the listeners' marks](bug-holder-numbered-too-low.md)
+- [A 413 had no body, and a whole URL as a target got 404](bug-http-refusals.md)
+- [Doors kept sending newcomers to a directory whose disk hung](bug-hung-directory-takes-joins.md)
+- [A leader whose disk hung in a snapshot never handed over](bug-hung-disk-stops-group.md)
+- [Key files were renamed with no sync of their folder](bug-key-files-not-synced.md)
+- [`keys issue` on a host overwrote its nodes' identities](bug-keys-issue-on-a-host.md)
+- [A broker that came during a pending grant did not carry the holder](bug-late-broker-carries-no-holder.md)
+- [A restored member that came back late overwrote all that was acknowledged since](bug-late-restore-overwrites.md)
+- [One late speaker made a far cell take its brokers for dead](bug-late-speaker-unfeeds-other-rooms.md)
+- [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](bug-leader-and-broker-lost-in-a-hand-off.md)
+- [A new leader led for ever, and took no write](bug-leader-never-ready.md)
+- [In a cluster of one cell the vote never moved to the lane's other bridge](bug-lone-vote-never-moves.md)
+- [A speaker's long token did not fit in its hello](bug-long-speaker-token.md)
+- [Replacing the authority broke TLS](bug-new-authority-breaks-tls.md)
+- [Replacing a group's only member began a second, empty group](bug-newcomer-founds-second-group.md)
+- [The eighth `keys rotate-token` wrote a key set that no node starts with](bug-ninth-token-key.md)
+- [OBS could not end its WHIP session](bug-obs-cannot-hang-up.md)
+- [One wrong wall clock undid removals and cut drains short](bug-one-clock-dates-all.md)
+- [`init` put a small cell's assignments on one disk](bug-one-disk-holds-a-directory.md)
+- [One host with no token could block a node's joins](bug-one-host-blocks-joins.md)
+- [In a cluster of one cell, losing one host froze the floor](bug-one-host-freezes-one-cell.md)
+- [An encoder was taken for the slower twin of another](bug-one-ssrc-two-encoders.md)
+- [One ticket held a seat on every server, and a standby played to somebody who was not listed](bug-one-ticket-many-seats.md)
+- [A speaker's token with base64 padding got no answer, and leaked a socket](bug-padded-token-leaks-sockets.md)
+- [The room page said that no server could take a listener who was hearing](bug-page-denies-audio.md)
+- [The room page gave up a grant that then came through](bug-page-gives-up-a-grant.md)
+- [After an outage the room page went on air again unasked](bug-page-goes-live-after-outage.md)
+- [The room page showed a speaker whose tab had crashed, and Listen waited for a prompt](bug-page-hides-lost-speaker.md)
+- [The room page said "You are not on air" while the room heard the microphone](bug-page-hides-open-microphone.md)
+- [The tools took a damaged or half-filled disk for a whole one](bug-partial-disks-pass-for-whole.md)
+- [Every listener pinged a server that had only paused](bug-pings-after-a-pause.md)
+- [A power cut that saved sectors out of order counted as damage](bug-power-cut-counts-as-damage.md)
+- [The presence recipe dropped listeners who were still there](bug-presence-drops-listeners.md)
+- [Presence lost events without saying `missed`](bug-presence-never-says-missed.md)
+- [A restarted broker was ready before it carried its lane](bug-ready-before-carrying.md)
+- [A recovery rolled a running majority back](bug-recover-beside-live-majority.md)
+- [A recovery of five members with two survivors never ended](bug-recover-five-never-starts.md)
+- [A restore or a recovery erased every event](bug-recovery-erases-events.md)
+- [A join that was refused or given up ended the participant's working session](bug-refused-join-ends-a-session.md)
+- [The registry deposed both of a room's healthy brokers](bug-registry-deposes-both-lanes.md)
+- [A repeated webhook post could hold more events, under a new id](bug-repeated-post-changes.md)
+- [An entry that replaced a synced one was acknowledged before its own sync](bug-replaced-entry-acknowledged-early.md)
+- [A broker or bridge that restarted with the registry down left its lane silent](bug-restart-without-the-registry.md)
+- [A cell that came back counted the listeners that it had when it died](bug-restarted-cell-counts-ghosts.md)
+- [A restore that was run as root left a member that could not start](bug-restore-as-root.md)
+- [A restore let removed participants back in, and took any one cell's word for others](bug-restore-forgets-removals.md)
+- [Running nodes never found a registry that was restored on other hosts](bug-restored-registry-not-found.md)
+- [`keys retire-tokens` dropped the backend's own key](bug-retire-tokens-drops-backends-key.md)
+- [Revocations that ran at the same time overwrote each other](bug-revocations-lost.md)
+- [A role's thread ended while its process lived](bug-role-dies-and-process-lives.md)
+- [A repeated RTP registration left its first `Location` dead](bug-rtp-repeat-kills-location.md)
+- [`set-members` reported success for a new address, and changed nothing](bug-set-members-ignores-address.md)
+- [Hand-offs beside faults can still leave over 500 ms of silence (open)](bug-silence-in-random-hand-offs.md)
+- [A holder who sent nothing was reported on air](bug-silent-holder-on-air.md)
+- [`set-members` with a silent newcomer stopped a healthy group](bug-silent-newcomer-stops-group.md)
+- [A planned move took away a cell's or a room's only lane](bug-slot-move-takes-the-only-lane.md)
+- [`speak --live` sent a backlog as fresh](bug-speak-live-falls-behind.md)
+- [A speaker stayed with deposed brokers](bug-speaker-stays-with-deposed-brokers.md)
+- [`keys issue` kept a TLS certificate for a node's old address](bug-stale-tls-certificate.md)
+- [`records status` succeeded with a member cut off](bug-status-passes-cut-off-member.md)
+- [An ordinary stop logged a bug](bug-stop-logs-a-bug.md)
+- [`stop-waiting` on a disk that was put back from an image loses writes (open)](bug-stop-waiting-on-an-image.md)
+- [Each takeover added the other source's sequence to the count](bug-takeovers-overflow.md)
+- [A token's distant dates overflowed](bug-token-dates-overflow.md)
+- [A token for another service was accepted](bug-token-for-another-service.md)
+- [A tunnelled speaker kept both lanes on one door](bug-tunnels-share-a-door.md)
+- [One participant hears in two cells, and is counted twice (open)](bug-two-devices-in-two-cells.md)
+- [Two members of three wait for the third](bug-two-of-three-wait.md)
+- [Two tests of joins passed by their seeds' luck](bug-two-tests-of-luck.md)
+- [Unfinished requests with no token filled a node's memory](bug-unfinished-requests-fill-memory.md)
+- [The unit allowed fewer descriptors than the node allows connections](bug-unit-has-too-few-descriptors.md)
+- [Two `up` at once left nodes that `down` could not find](bug-up-twice-orphans-nodes.md)
+- [One odd answer stopped a webhook for good](bug-webhook-stops-for-good.md)
+- [A WebRTC listener was left without a standby, sometimes unawares](bug-webrtc-without-standby.md)
+- [A repeated DTLS flight stopped ffmpeg's audio](bug-whip-repeat-stops-ffmpeg.md)
+- [A registry that had lost every disk began a new catalog beside running nodes](bug-wiped-registry-seeds-afresh.md)
