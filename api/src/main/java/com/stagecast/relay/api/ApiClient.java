@@ -10,8 +10,10 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
+import com.stagecast.relay.control.ops.Write;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +26,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +112,9 @@ public final class ApiClient implements Operations, AutoCloseable {
         final Endpoint endpoint;
         final CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
         final AtomicInteger unanswered = new AtomicInteger();
+        /** The copies that were sent and may yet be applied. */
+        final AtomicInteger inDoubt = new AtomicInteger();
+
         volatile Answer<A> lastFailure = new Answer.Failed<>(Problem.UNAVAILABLE, "no member of the registry answered");
 
         Call(String requestId, Request<A> request) {
@@ -156,15 +163,40 @@ public final class ApiClient implements Operations, AutoCloseable {
         private CompletableFuture<Answer<A>> send(int member) {
             long sentNs = System.nanoTime();
             return CompletableFuture.completedFuture(members.get(member))
-                    .thenCompose(url -> http.sendAsync(encode(url), HttpResponse.BodyHandlers.ofByteArray()))
+                    .thenApply(this::encode)
+                    .thenCompose(this::sendCopy)
                     .whenCompleteAsync((_, failure) -> windows.get(member).leave(outcome(sentNs, failure)))
                     .thenApply(this::decode)
+                    .thenApply(this::unlessInDoubt)
                     .exceptionally(failure -> unavailable(members.get(member) + ": " + describe(failure)));
+        }
+
+        private CompletableFuture<HttpResponse<byte[]>> sendCopy(HttpRequest copy) {
+            inDoubt.incrementAndGet();
+            return http.sendAsync(copy, HttpResponse.BodyHandlers.ofByteArray()).whenComplete((_, failure) -> {
+                if (failure != null
+                        && (causeOf(failure) instanceof ConnectException
+                                || causeOf(failure) instanceof SSLHandshakeException)) {
+                    inDoubt.decrementAndGet();
+                }
+            });
+        }
+
+        /** A token is checked by one member alone, so its refusal says nothing of a copy that another has taken. */
+        private Answer<A> unlessInDoubt(Answer<A> result) {
+            if (request instanceof Write
+                    && result instanceof Answer.Failed<A>(Problem problem, String message)
+                    && (problem == Problem.UNAUTHENTICATED || problem == Problem.FORBIDDEN)
+                    && inDoubt.decrementAndGet() > 0) {
+                return unavailable(
+                        "one copy of the request may have been applied, and another was refused: " + message);
+            }
+            return result;
         }
 
         private HttpRequest encode(URI member) {
             Endpoint.Encoded encoded = endpoint.encode(request);
-            return HttpRequest.newBuilder(member.resolve(encoded.target()))
+            return HttpRequest.newBuilder(URI.create(member.toString().replaceFirst("/+$", "") + encoded.target()))
                     .timeout(GIVE_UP_AFTER)
                     .header("Authorization", "Bearer " + token.get())
                     .header("Content-Type", Json.MEDIA_TYPE)
@@ -199,9 +231,11 @@ public final class ApiClient implements Operations, AutoCloseable {
     }
 
     private static String describe(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        return cause.getMessage() == null ? "cannot connect" : cause.getMessage();
+        return Objects.requireNonNullElse(causeOf(failure).getMessage(), "cannot connect");
+    }
+
+    private static Throwable causeOf(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
     private static SSLContext trusting(Path pem) throws IOException {

@@ -18,18 +18,19 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP requests into the registry's operations, for callers with an admin's token. */
 final class ApiRoutes {
-    private final Operations operations;
+    private final Function<String, Operations> operations;
     private final Tokens tokens;
     private final LongSupplier wallMs;
     private final Executor encoder;
 
-    /** Answers are turned into JSON on {@code encoder}, so that a long page does not hold up the registry. */
-    ApiRoutes(Operations operations, Tokens tokens, LongSupplier wallMs, Executor encoder) {
+    /** The operations are picked by the room that a token names, if any. Answers are turned into JSON on {@code encoder}, so that a long page does not hold up the registry. */
+    ApiRoutes(Function<String, Operations> operations, Tokens tokens, LongSupplier wallMs, Executor encoder) {
         this.operations = operations;
         this.tokens = tokens;
         this.wallMs = wallMs;
@@ -51,7 +52,7 @@ final class ApiRoutes {
             requireScope(claims, request);
             String requestId = Objects.requireNonNullElse(http.header(Endpoints.REQUEST_ID_HEADER), "");
             CompletableFuture<Answer<?>> answer = new CompletableFuture<>();
-            operations.call(requestId, request, answer::complete);
+            operations.apply(claims.room()).call(requestId, request, answer::complete);
             return answer.thenApplyAsync(each -> respond(endpoint, each), encoder);
         } catch (RefusedException e) {
             return respond(endpoint, e.toAnswer()).now();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a member of the registry serves over HTTP, and the webhooks that it sends while it leads. */
@@ -31,10 +32,13 @@ public final class ApiServer implements AutoCloseable {
             NodeContext context, Registry registry, InetSocketAddress local, @Nullable TlsFiles tls)
             throws IOException {
         Env env = context.env();
-        Operations onItsThread = new Operations() {
+        Function<String, Operations> onItsThread = room -> new Operations() {
             @Override
             public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
-                env.post(() -> registry.call(requestId, request, done));
+                env.post(
+                        room.isEmpty()
+                                ? () -> registry.call(requestId, request, done)
+                                : () -> registry.callFor(room, requestId, request, done));
             }
         };
         Routes routes = new ApiRoutes(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.api.webhook.WebhookSignature;
 import com.stagecast.relay.api.wire.Endpoint;
 import com.stagecast.relay.api.wire.Endpoints;
+import com.stagecast.relay.api.wire.ErrorBody;
 import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.ClusterInfo;
@@ -15,11 +16,13 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -141,6 +144,56 @@ class ApiTest {
 
         ok(new Write.RemoveNode("second"));
         assertThat(problem(new Write.RemoveNode("third"))).isEqualTo(Problem.CONFLICT);
+    }
+
+    @Test
+    void removesNothingOfACellThatTheRegistryCannotSpare() {
+        ok(new Write.PutNode(registry.node("second", Role.REGISTRY, "", Lane.A)));
+        for (String name : List.of("west-1", "west-2")) {
+            Address address = Address.ipv4(0x7f000001, 1);
+            List<Role> roles = List.of(Role.REGISTRY, Role.DIRECTORY);
+            ok(new Write.PutNode(new Node(name, roles, "west", Lane.A, false, "home", name, address, 0, 0)));
+        }
+        long version = ok(new Read.GetCluster()).version();
+
+        assertThat(problem(new Write.RemoveCell("west"))).isEqualTo(Problem.CONFLICT);
+        assertThat(ok(new Read.GetCluster()).version()).isEqualTo(version);
+    }
+
+    @Test
+    void keepsThePathOfABaseUrl() throws IOException {
+        Response refusal = Response.of(409, Json.MEDIA_TYPE, Json.write(new ErrorBody(Problem.CONFLICT, "found")));
+        try (HttpServer proxy = serve("/relay/v1/rooms", _ -> refusal.now())) {
+            for (String path : List.of("/relay", "/relay/")) {
+                client.close();
+                client = new ApiClient(List.of(urlOf(proxy).resolve(path)), registry::adminToken, null);
+
+                assertThat(problem(new Write.CreateRoom("final"))).isEqualTo(Problem.CONFLICT);
+            }
+        }
+    }
+
+    @Test
+    void leavesAWriteOpenThatOneMemberHoldsThoughAnotherRefusesItsToken() throws Exception {
+        CompletableFuture<Response> held = new CompletableFuture<>();
+        AtomicInteger refusals = new AtomicInteger();
+        Response made = Response.of(201, Json.MEDIA_TYPE, Json.write(ok(new Write.CreateRoom("final"))));
+        try (HttpServer slow = serve("/v1/rooms", _ -> {
+                    if (refusals.get() > 0) {
+                        held.complete(made);
+                    }
+                    return held;
+                });
+                HttpServer strict = serve("/v1/rooms", _ -> {
+                    refusals.incrementAndGet();
+                    ErrorBody body = new ErrorBody(Problem.UNAUTHENTICATED, "the token has expired");
+                    return Response.of(401, Json.MEDIA_TYPE, Json.write(body)).now();
+                })) {
+            client.close();
+            client = new ApiClient(List.of(urlOf(slow), urlOf(strict)), registry::adminToken, null);
+
+            assertThat(client.call(new Write.CreateRoom("final"))).isInstanceOf(Answer.Ok.class);
+        }
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where the leader answers its cell's voice servers. It drops what it cannot take, since they ask again. */
@@ -28,6 +29,7 @@ final class Desk {
     private final Env env;
     private final Directory directory;
     private final Committer committer;
+    private final LongSupplier mostWeight;
     private final Set<Request> submitted = new HashSet<>();
     private final Map<String, List<Seat.At>> oldestNotices = new HashMap<>();
     private final Map<Request, DirectoryMessage.Batch> early = new HashMap<>(); // overtook the one before
@@ -40,7 +42,8 @@ final class Desk {
         }
     }
 
-    Desk(Env env, Directory directory, Committer committer) {
+    Desk(Env env, Directory directory, Committer committer, LongSupplier mostWeight) {
+        this.mostWeight = mostWeight;
         this.env = env;
         this.directory = directory;
         this.committer = committer;
@@ -113,9 +116,10 @@ final class Desk {
     }
 
     private void submit(Link server, DirectoryMessage.Batch batch) {
+        Command.Stakes stakes = new Command.Stakes(server.node(), batch.tenure(), batch.number(), batch.seats());
         submit(
                 Request.near(server, batch, 0),
-                new Command.Stakes(server.node(), batch.tenure(), batch.number(), batch.seats()),
+                directory.weight() < mostWeight.getAsLong() ? stakes : new Command.WhileFull(stakes),
                 () -> answer(server, batch));
     }
 

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
@@ -89,7 +90,11 @@ public final class RoomServer implements Machine, CellRecords {
         });
         log = opener.open(directory);
         committer = new Committer(env, log);
-        desk = new Desk(env, directory, committer);
+        desk = new Desk(
+                env,
+                directory,
+                committer,
+                () -> Capacity.forAssignments(context.self(), context.heapBytes(), mesh.catalog()));
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         lookout = new Lookout(context, mesh, directory);
         formerHolders = new FormerHolders(directory);

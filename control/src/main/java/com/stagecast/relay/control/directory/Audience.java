@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.directory;
 
+import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ final class Audience {
     private final SequencedMap<String, Assignment> lapsed = new LinkedHashMap<>(); // oldest first
     private final Map<String, Assignment> shared = new TreeMap<>();
 
+    private long weight;
+
     @Nullable
     Assignment get(String participant) {
         return assignments.get(participant);
@@ -38,6 +41,7 @@ final class Audience {
 
     void put(String participant, Assignment assignment) {
         Assignment before = assignments.put(participant, assignment);
+        weight += before == null ? Weight.ofAssignment(participant) : 0;
         if (assignment.claimants().size() > 1) {
             shared.put(participant, assignment);
         } else {
@@ -59,6 +63,10 @@ final class Audience {
 
     int size() {
         return assignments.size();
+    }
+
+    long weight() {
+        return weight;
     }
 
     int listedCount() {
@@ -89,7 +97,9 @@ final class Audience {
     int forgetLapsedBefore(long sweep) {
         int before = lapsed.size();
         while (!lapsed.isEmpty() && lapsed.firstEntry().getValue().lapsedAtSweep() < sweep) {
-            assignments.remove(lapsed.pollFirstEntry().getKey());
+            String participant = lapsed.pollFirstEntry().getKey();
+            assignments.remove(participant);
+            weight -= Weight.ofAssignment(participant);
         }
         return before - lapsed.size();
     }

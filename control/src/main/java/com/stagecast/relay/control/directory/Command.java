@@ -14,7 +14,10 @@ public sealed interface Command {
     /** Claims and releases seats, if the tenure stands and this is its next batch. */
     record Stakes(String server, long tenure, long number, List<Seat.Stake> seats) implements Command {}
 
-    /** The same with no bids, as earlier releases wrote it. */
+    /** The same from a leader that is out of memory. It makes no new assignment. */
+    record WhileFull(Stakes stakes) implements Command {}
+
+    /** Stakes with no bids, as earlier releases wrote it. */
     record Batch(String server, long tenure, long number, List<Seat.At> seats) implements Command {
         Stakes asStakes() {
             return new Stakes(
@@ -60,6 +63,7 @@ public sealed interface Command {
             case Read() -> out.u8(6);
             case Stakes(String server, long tenure, long number, List<Seat.Stake> seats) ->
                 out.u8(7).text(server).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
+            case WhileFull(Stakes stakes) -> stakes.write(out.u8(20));
             case NameEra(long era) -> out.u8(8).varint(era);
             case Mark(List<Seat.At> marks) -> out.u8(9).list(marks, (to, mark) -> mark.write(to));
         };
@@ -76,7 +80,15 @@ public sealed interface Command {
             case 7 -> new Stakes(in.text(), in.varint(), in.varint(), in.list(Seat.Stake::read));
             case 8 -> new NameEra(in.varint());
             case 9 -> new Mark(in.list(Seat.At::read));
+            case 20 -> new WhileFull(readStakes(in));
             default -> throw new MalformedException("unknown directory command");
         };
+    }
+
+    private static Stakes readStakes(Reader in) {
+        if (read(in) instanceof Stakes stakes) {
+            return stakes;
+        }
+        throw new MalformedException("only stakes can meet a full directory");
     }
 }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.directory;
 
 import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -50,6 +51,7 @@ public final class Directory implements ReplicatedState {
     private long sweeps;
     private int assignments;
     private int listed;
+    private long weight;
 
     /** Hears of changes as they are applied, on every member. */
     public interface Watcher {
@@ -103,6 +105,11 @@ public final class Directory implements ReplicatedState {
         return assignments;
     }
 
+    /** The {@link Weight} of its assignments. */
+    public long weight() {
+        return weight;
+    }
+
     public @Nullable Assignment assignment(long room, String participant) {
         Audience audience = rooms.get(room);
         return audience == null ? null : audience.get(participant);
@@ -152,8 +159,9 @@ public final class Directory implements ReplicatedState {
         while (in.remaining() > 0) {
             switch (Command.read(in)) {
                 case Command.Open open -> open(open);
-                case Command.Stakes stakes -> apply(stakes);
-                case Command.Batch batch -> apply(batch.asStakes());
+                case Command.Stakes stakes -> apply(stakes, maxAssignments);
+                case Command.WhileFull(Command.Stakes stakes) -> apply(stakes, 0);
+                case Command.Batch batch -> apply(batch.asStakes(), maxAssignments);
                 case Command.NameEra(long name) -> era = era == 0 ? name : era;
                 case Command.Mark(List<Seat.At> marks) -> marks.forEach(this::mark);
                 case Command.Expire(List<Long> ids) -> end(tenure -> ids.contains(tenure.id()));
@@ -220,6 +228,7 @@ public final class Directory implements ReplicatedState {
         }
         assignments = rooms.values().stream().mapToInt(Audience::size).sum();
         listed = rooms.values().stream().mapToInt(Audience::listedCount).sum();
+        weigh();
         watcher.onRestored(lastEvent + 1);
     }
 
@@ -242,15 +251,15 @@ public final class Directory implements ReplicatedState {
         return assignment(seat.room(), seat.participant());
     }
 
-    private void apply(Command.Stakes batch) {
+    private void apply(Command.Stakes batch, int mostAssignments) {
         Tenure tenure = tenures.get(batch.server());
         if (tenure != null && tenure.id() == batch.tenure() && batch.number() == tenure.lastBatch + 1) {
             tenure.lastBatch++;
-            batch.seats().forEach(asked -> stake(tenure, asked));
+            batch.seats().forEach(asked -> stake(tenure, asked, mostAssignments));
         }
     }
 
-    private void stake(Tenure tenure, Seat.Stake asked) {
+    private void stake(Tenure tenure, Seat.Stake asked, int mostAssignments) {
         Seat seat = asked.seat();
         tenure.replaced.remove(seat);
         Assignment before = assignment(seat);
@@ -258,8 +267,9 @@ public final class Directory implements ReplicatedState {
             Assignment after = before.staked(tenure, asked);
             tellRivals(tenure, asked, before, after);
             store(seat, before, after);
-        } else if (asked.highest() > 0 && assignments < maxAssignments) {
+        } else if (asked.highest() > 0 && assignments < mostAssignments) {
             assignments++;
+            weight += Weight.ofAssignment(seat.participant());
             // A first join has no session to spare, so it is settled at once, which saves it a second commit.
             Seat.Stake first = asked.held() == 0 ? new Seat.Stake(seat, asked.bid(), 0) : asked;
             Assignment none = Assignment.unclaimed(first.held());
@@ -317,6 +327,7 @@ public final class Directory implements ReplicatedState {
         if (audience != null) {
             audience.end();
             assignments -= audience.size();
+            weight -= audience.weight();
             listed -= audience.listedCount();
         }
     }
@@ -325,5 +336,10 @@ public final class Directory implements ReplicatedState {
         sweeps++;
         rooms.values().forEach(audience -> assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT));
         rooms.values().removeIf(audience -> audience.size() == 0);
+        weigh();
+    }
+
+    private void weigh() {
+        weight = rooms.values().stream().mapToLong(Audience::weight).sum();
     }
 }

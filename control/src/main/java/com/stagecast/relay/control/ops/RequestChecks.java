@@ -19,7 +19,6 @@ public final class RequestChecks {
     /** With the longest names of a room and its speaker, this still fits a catalog entry. */
     private static final int MAX_CELL_LIST_BYTES = 750;
 
-    /** The ids of this many rooms, and of as many with dead air, fit one question to a cell. */
     private static final int MAX_OVERVIEW_PAGE = 50;
 
     private static final int MAX_OFFSET = 10_000;

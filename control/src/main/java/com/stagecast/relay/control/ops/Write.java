@@ -71,8 +71,7 @@ public sealed interface Write<A> extends Request<A> {
     /**
      * Moves a voice server's or a cell's listeners, or a broker's slots, elsewhere within a time.
      *
-     * @param force whether to go ahead even if listeners have nowhere to go, or a speaker comes in there;
-     *     the log does not keep it
+     * @param force whether to go ahead even if listeners have nowhere to go, or a speaker comes in there
      */
     record Drain(Target target, String name, long withinMs, boolean force) implements Write<Change> {
         public Drain(Target target, String name, long withinMs) {

@@ -8,8 +8,6 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
-import com.stagecast.relay.control.uplink.CellRecords;
-import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
@@ -20,11 +18,13 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that this member has taken. Each is offered to the leader until this member itself applies it, and is
@@ -42,11 +42,11 @@ final class Calls {
     private final ClusterClock clock;
     private final RegistryState state;
     private final Voters voters;
-    private final Franchise franchise;
+    private final Judge judge;
     private final Barrier barrier;
-    private final CellSurvey survey;
     private final EndedNames endedNames;
     private final Leader leader;
+    private final Set<Open> beingJudged = new LinkedHashSet<>();
     private final Map<Long, Open> unapplied = new LinkedHashMap<>();
     private final List<AtBarrier> atBarrier = new ArrayList<>();
     private final List<Namesake> namesakes = new ArrayList<>();
@@ -59,12 +59,14 @@ final class Calls {
     }
 
     private static final class Open {
-        final Command.Awaited command;
         final long deadlineNs;
         final Consumer<Answer<Object>> done;
         long offerAtNs;
 
-        /** Opens or refuses a write that the {@link Turnstile} guards. It runs again when another gets in first. */
+        /** A call that is refused goes to the log as that refusal. */
+        Command.Awaited command;
+
+        /** Opens a write that the {@link Turnstile} guards. It runs again when another gets in first. */
         Runnable judgement = () -> {};
 
         long judgedAtVersion = Turnstile.UNJUDGED;
@@ -103,32 +105,40 @@ final class Calls {
             ClusterClock clock,
             RegistryState state,
             Voters voters,
-            Franchise franchise,
+            Judge judge,
             Barrier barrier,
-            CellSurvey survey,
             EndedNames endedNames,
             Leader leader) {
         this.endedNames = endedNames;
-        this.survey = survey;
         this.env = env;
         this.clock = clock;
         this.state = state;
         this.voters = voters;
-        this.franchise = franchise;
+        this.judge = judge;
         this.barrier = barrier;
         this.leader = leader;
     }
 
     void write(String requestId, Write<?> write, Consumer<Answer<Object>> done) {
+        write(requestId, write, Judge.judges(write) ? judge.inquiryInto(write) : null, done);
+    }
+
+    /** Without an inquiry it goes straight to the log. */
+    void write(String requestId, Write<?> write, Judge.@Nullable Inquiry inquiry, Consumer<Answer<Object>> done) {
         UUID id = requestId.isEmpty()
                 ? new UUID(env.random().nextLong(), env.random().nextLong())
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
         Command.Call call = new Command.Call(env.random().nextLong(), id, dateOf(write), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
-        if (write instanceof Write.AssignCells assign) {
-            judge(open, () -> assign(assign, open));
-        } else if (write.withdraws() && !(write instanceof Write.Drain drain && drain.force())) {
-            judge(open, () -> withdraw(write, open));
+        if (inquiry != null) {
+            open.judgement = () -> inquire(open, call, inquiry);
+            catchUp(caughtUp -> {
+                if (caughtUp instanceof Answer.Failed<Object>) {
+                    finish(open, caughtUp);
+                } else {
+                    open.judgement.run();
+                }
+            });
         } else {
             open(open);
         }
@@ -144,64 +154,35 @@ final class Calls {
         return earlier == null ? clock.nowMs() : Math.max(clock.nowMs(), earlier.atMs() + 1);
     }
 
-    private void judge(Open open, Runnable judgement) {
-        open.judgement = judgement;
-        catchUp(caughtUp -> {
-            if (caughtUp instanceof Answer.Failed<Object>) {
-                finish(open, caughtUp);
-            } else {
-                judgeNow(open);
-            }
-        });
-    }
-
-    /** A retry of a write that was made is not judged, since it must get its first answer again. */
-    private void judgeNow(Open open) {
+    /** A retry of a write that was answered is not judged, since it must get its first answer again. */
+    private void inquire(Open open, Command.Call call, Judge.Inquiry inquiry) {
+        open.judgedAtVersion = Turnstile.UNJUDGED;
+        if (state.hasAnswered(call.requestId())) {
+            open(open);
+            return;
+        }
+        beingJudged.add(open);
         try {
-            if (open.command instanceof Command.Call call && state.hasAnswered(call.requestId())) {
-                open.judgedAtVersion = Turnstile.UNJUDGED;
-                open(open);
-            } else {
-                open.judgement.run();
-            }
+            inquiry.hold(verdict -> {
+                if (beingJudged.remove(open)) {
+                    decide(open, call, verdict);
+                }
+            });
         } catch (RefusedException e) {
+            beingJudged.remove(open);
             finish(open, e.toAnswer());
         }
     }
 
-    private void assign(Write.AssignCells write, Open open) {
-        Room room = state.catalog().room(write.room());
-        if (room == null || !DrainRules.shutsOut(state.catalog(), write)) {
-            open.judgedAtVersion = state.catalog().version();
-            open(open);
+    /** Another copy of the call may be on its way, so only the log can say which answer is the first. */
+    private void decide(Open open, Command.Call call, Judge.Verdict verdict) {
+        try {
+            open.judgedAtVersion = verdict.reach();
+        } catch (RefusedException e) {
+            finish(open, e.toAnswer());
             return;
         }
-        survey.<Long>ask(_ -> new Question.Count(room.id()), counts -> {
-            if (counts.byCell().values().stream().allMatch(listeners -> listeners == 0)) {
-                open.judgedAtVersion = Turnstile.UNJUDGED; // no further drain makes it worse
-                open(open);
-            } else {
-                String why = "the room has listeners, and every cell that it would have is drained. Undrain one first";
-                finish(open, new Answer.Failed<>(Problem.CONFLICT, why));
-            }
-        });
-    }
-
-    /** A room that is assigned while the cells are asked, or later, counts as having listeners. */
-    private void withdraw(Write<?> write, Open open) {
-        long askedAt = state.catalog().version();
-        LiveRooms.among(DrainRules.roomsAtRisk(state.catalog(), write), survey, live -> {
-            Predicate<Room> isLive = room -> live.contains(room.id()) || state.isAssignedSince(room, askedAt);
-            survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
-                open.judgement = () -> {
-                    franchise.check(write);
-                    new DrainRules(state.catalog(), voters, replies.byCell(), isLive).check(write);
-                    open.judgedAtVersion = state.catalog().version();
-                    open(open);
-                };
-                judgeNow(open);
-            });
-        });
+        open(open);
     }
 
     private boolean isOvertaken(Open open) {
@@ -286,11 +267,12 @@ final class Calls {
     }
 
     long onTick(long now) {
-        if (unapplied.isEmpty() && atBarrier.isEmpty() && namesakes.isEmpty()) {
+        if (beingJudged.isEmpty() && unapplied.isEmpty() && atBarrier.isEmpty() && namesakes.isEmpty()) {
             return Long.MAX_VALUE;
         }
         if (now >= checkAtNs) {
             checkAtNs = now + CHECK_INTERVAL_NS;
+            beingJudged.removeIf(call -> expires(call, now, Problem.UNAVAILABLE, "the cells did not answer in time"));
             unapplied
                     .values()
                     .removeIf(call ->
@@ -298,7 +280,7 @@ final class Calls {
             for (Open call :
                     unapplied.values().stream().filter(this::isOvertaken).toList()) {
                 unapplied.remove(call.command.nonce());
-                judgeNow(call);
+                call.judgement.run();
             }
             List<Namesake> waited = List.copyOf(namesakes);
             namesakes.clear();

@@ -105,6 +105,11 @@ final class CellSurvey {
         if (open.size() >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
         }
+        askFurther(questionForCell, done);
+    }
+
+    /** Asks every cell, for a caller whose first question was let in. */
+    <R> void askFurther(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
         Map<String, Question<R>> questions = new TreeMap<>();
         for (Cell cell : mesh.catalog().cells()) {
             questions.put(cell.name(), questionForCell.apply(cell.name()));

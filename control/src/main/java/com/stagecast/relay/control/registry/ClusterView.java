@@ -17,6 +17,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Puts the catalog together with what this member hears of each node, for operators. */
@@ -41,16 +43,23 @@ final class ClusterView {
 
     ClusterInfo describe(
             String leader, CellSurvey.Replies<List<Server>> replies, Map<String, Map<String, String>> buildsByCell) {
+        Set<String> bridged = catalog.nodes(Role.BRIDGE).stream()
+                .filter(bridge -> rolls.hears(bridge.name()))
+                .map(Node::cell)
+                .collect(Collectors.toSet());
         List<ClusterInfo.NodeInfo> nodes = catalog.nodes().stream()
-                .map(node -> describe(node, replies, buildOf(node, buildsByCell)))
+                .map(node -> describe(node, replies, bridged, buildOf(node, buildsByCell)))
                 .toList();
+        Map<String, List<ClusterInfo.NodeInfo>> servers = nodes.stream()
+                .filter(node -> node.roles().contains(Role.VOICE))
+                .collect(Collectors.groupingBy(ClusterInfo.NodeInfo::cell));
         return new ClusterInfo(
                 catalog.version(),
                 leader,
                 catalog.rooms().size(),
                 state.fences().all().size(),
                 catalog.cells().stream()
-                        .map(cell -> describe(cell, nodes, replies))
+                        .map(cell -> describe(cell, servers.getOrDefault(cell.name(), List.of()), replies))
                         .toList(),
                 catalog.slots().stream()
                         .map(slot -> new ClusterInfo.SlotInfo(
@@ -65,10 +74,7 @@ final class ClusterView {
     }
 
     private static ClusterInfo.CellInfo describe(
-            Cell cell, List<ClusterInfo.NodeInfo> nodes, CellSurvey.Replies<?> replies) {
-        List<ClusterInfo.NodeInfo> servers = nodes.stream()
-                .filter(node -> node.cell().equals(cell.name()) && node.roles().contains(Role.VOICE))
-                .toList();
+            Cell cell, List<ClusterInfo.NodeInfo> servers, CellSurvey.Replies<?> replies) {
         return new ClusterInfo.CellInfo(
                 cell.name(),
                 health(replies.byCell().containsKey(cell.name())),
@@ -85,12 +91,14 @@ final class ClusterView {
                         .toList());
     }
 
-    private ClusterInfo.NodeInfo describe(Node node, CellSurvey.Replies<List<Server>> replies, String build) {
+    private ClusterInfo.NodeInfo describe(
+            Node node, CellSurvey.Replies<List<Server>> replies, Set<String> bridged, String build) {
         Optional<Server> server = replies.byCell().getOrDefault(node.cell(), List.of()).stream()
                 .filter(each -> each.name().equals(node.name()))
                 .findFirst();
         Health health = switch (node.roles().getFirst()) {
-            case VOICE -> replies.byCell().containsKey(node.cell()) ? health(server.isPresent()) : byBridges(node);
+            case VOICE ->
+                replies.byCell().containsKey(node.cell()) ? health(server.isPresent()) : byBridges(node, bridged);
             case BRIDGE -> health(voters.isHeard(node.name()) || rolls.hears(node.name()));
             case BROKER -> health(brokers.isAnswering(node.name()));
             case REGISTRY, DIRECTORY -> {
@@ -116,10 +124,8 @@ final class ClusterView {
     }
 
     /** For a cell whose directory does not answer. */
-    private Health byBridges(Node server) {
-        boolean anyBridge =
-                catalog.nodes(Role.BRIDGE, server.cell()).stream().anyMatch(bridge -> rolls.hears(bridge.name()));
-        return anyBridge ? health(rolls.hears(server.name())) : Health.UNKNOWN;
+    private Health byBridges(Node server, Set<String> bridged) {
+        return bridged.contains(server.cell()) ? health(rolls.hears(server.name())) : Health.UNKNOWN;
     }
 
     private String buildOf(Node node, Map<String, Map<String, String>> buildsByCell) {

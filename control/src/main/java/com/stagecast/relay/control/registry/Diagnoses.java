@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers "why can't this listener hear?" by following a frame's path: floor, brokers, seat and voice server. */
 final class Diagnoses {
-    private static final int MAX_OPEN = 64;
+    static final int MAX_OPEN = 64;
     private static final long WAIT_FOR_BROKERS_NS = 400 * Timing.MS;
 
     /** Longer than the gap between the frames of a muted Opus encoder, and within what a broker remembers. */

@@ -4,15 +4,12 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Role;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,24 +22,13 @@ final class DrainRules {
     private static final String FORCE = ", or force the drain (--force, or \"force\": true)";
 
     private final Catalog catalog;
-    private final Set<String> bridged;
+    private final ServerReports reports;
     private final Predicate<Room> isLive;
-    private final Map<String, Server> reports = new HashMap<>();
 
-    /** A server that its own cell did not report counts as not working. */
-    DrainRules(Catalog catalog, Voters voters, Map<String, List<Server>> serversByCell, Predicate<Room> isLive) {
-        this.isLive = isLive;
-        bridged = catalog.nodes(Role.BRIDGE).stream()
-                .filter(bridge -> voters.isHeard(bridge.name()))
-                .map(Node::cell)
-                .collect(Collectors.toSet());
+    DrainRules(Catalog catalog, ServerReports reports, Predicate<Room> isLive) {
         this.catalog = catalog;
-        serversByCell.forEach((cell, servers) -> servers.forEach(server -> {
-            Node node = catalog.node(server.name());
-            if (node != null && node.cell().equals(cell)) {
-                reports.put(server.name(), server);
-            }
-        }));
+        this.reports = reports;
+        this.isLive = isLive;
     }
 
     /** The rooms that are assigned to certain cells, among them the one that a write takes servers from. */
@@ -89,15 +75,13 @@ final class DrainRules {
 
     /** Throws {@link RefusedException}. */
     void check(Write<?> write) {
-        if (write instanceof Write.RemoveNode removal && !reports.containsKey(removal.name())) {
+        List<Node> targets = targets(catalog, write);
+        if (write instanceof Write.RemoveNode && targets.stream().allMatch(reports::isGone)) {
             return; // This is how a host that is gone is struck off, however the rest are doing.
         }
-        List<Node> targets = targets(catalog, write);
         for (Node node : targets) {
-            if (reports.containsKey(node.name())
-                    && reports.get(node.name()).vitals().onAir() > 0) {
-                throw conflict("a speaker who has the floor comes in through " + node.name()
-                        + ", by WHIP, RTP or a WebSocket. Move that speaker to another node first" + FORCE);
+            if (reports.isOnAir(node)) {
+                throw conflict(whyOnAir(node) + FORCE);
             }
         }
         List<Node> leaving =
@@ -106,7 +90,7 @@ final class DrainRules {
             return;
         }
         List<Node> remaining = catalog.nodes(Role.VOICE).stream()
-                .filter(node -> isOpen(catalog, node) && works(node) && !leaving.contains(node))
+                .filter(node -> isOpen(catalog, node) && reports.works(node) && !leaving.contains(node))
                 .toList();
         if (remaining.isEmpty()) {
             throw conflict("no other voice server is known to work and take listeners, so all would be cut off."
@@ -114,6 +98,11 @@ final class DrainRules {
         }
         checkRooms(leaving.getFirst().cell(), remaining);
         checkSeats(leaving, remaining);
+    }
+
+    static String whyOnAir(Node server) {
+        return "a speaker who has the floor comes in through " + server.name()
+                + ", by WHIP, RTP or a WebSocket. Move that speaker to another node first";
     }
 
     private void checkRooms(String cell, List<Node> remaining) {
@@ -130,20 +119,18 @@ final class DrainRules {
     }
 
     private void checkSeats(List<Node> leaving, List<Node> remaining) {
-        long listeners = reports.values().stream().mapToLong(Server::listeners).sum();
+        long unseen = leaving.stream()
+                .filter(reports::runsUnseen)
+                .mapToLong(reports::mostListeners)
+                .sum();
+        long listeners = reports.listeners() + unseen;
         long seats = remaining.stream().mapToLong(Node::seats).sum();
-        boolean anyMoves =
-                leaving.stream().map(node -> reports.get(node.name())).anyMatch(r -> r != null && r.listeners() > 0);
-        if (anyMoves && listeners > seats) {
-            throw conflict("the voice servers that would remain have " + seats + " seats for " + listeners
-                    + " listeners. Undrain, repair or add some first" + FORCE);
+        if (listeners > seats && leaving.stream().anyMatch(node -> reports.mostListeners(node) > 0)) {
+            throw conflict(
+                    "the voice servers that would remain have " + seats + " seats for " + listeners + " listeners"
+                            + (unseen > 0 ? ", if those are full whose directory does not answer" : "")
+                            + ". Undrain, repair or add some first" + FORCE);
         }
-    }
-
-    /** A server with no listeners asks for no room, so it cannot tell that its bridges are gone. */
-    private boolean works(Node node) {
-        Server report = reports.get(node.name());
-        return report != null && report.vitals().fed() && bridged.contains(node.cell());
     }
 
     private static List<Node> targets(Catalog catalog, Write.Target target, String name) {
@@ -165,7 +152,7 @@ final class DrainRules {
                 && servers.stream().noneMatch(server -> isOpen(catalog, server) && !leaving.contains(server));
     }
 
-    private static boolean isOpen(Catalog catalog, Node server) {
+    static boolean isOpen(Catalog catalog, Node server) {
         Cell cell = catalog.cell(server.cell());
         return server.drainByMs() == 0 && cell != null && cell.drainByMs() == 0;
     }

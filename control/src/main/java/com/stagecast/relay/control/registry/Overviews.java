@@ -4,18 +4,15 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
 import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.control.uplink.CellRecords.Crowd;
-import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.env.Env;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,12 +24,14 @@ final class Overviews {
     /** As in the RoomOverBitrate alert. */
     private static final int MOST_USUAL_KBIT = 48;
 
+    private final Env env;
     private final Catalog catalog;
     private final ConnectedSpeakers speakers;
     private final CellSurvey survey;
     private final Rolls rolls;
 
-    Overviews(RegistryState state, CellSurvey survey, Rolls rolls) {
+    Overviews(Env env, RegistryState state, CellSurvey survey, Rolls rolls) {
+        this.env = env;
         this.catalog = state.catalog();
         this.speakers = state.speakers();
         this.survey = survey;
@@ -50,13 +49,11 @@ final class Overviews {
         return new Read.SpeakerPage(page, next, rolls.air(room), rolls.oversees(room));
     }
 
-    /** The cells' largest rooms give the order. A room that is small in some cell is missing there, so a page is counted anew. */
     void overview(Read.GetOverview asked, Consumer<Read.Overview> done) {
-        survey.<List<Crowd>>ask(_ -> new Question.Crowds(List.of()), largest -> {
-            Map<Long, Long> roughly = sum(largest);
-            List<Room> heard = roughly.keySet().stream()
-                    .flatMap(id -> Stream.ofNullable(catalog.room(id)))
-                    .sorted(Comparator.comparing((Room room) -> roughly.get(room.id()), Comparator.reverseOrder())
+        Headcount.take(env, catalog, survey, count -> {
+            List<Room> heard = count.rooms()
+                    .sorted(Comparator.comparingLong(count::listeners)
+                            .reversed()
                             .thenComparing(Room::name))
                     .toList();
             List<Room> found = find(asked.search(), heard, asked.offset() + asked.limit() + 1);
@@ -76,26 +73,8 @@ final class Overviews {
                                     .limit(asked.limit()))
                     .distinct()
                     .toList();
-            Consumer<CellSurvey.Replies<List<Crowd>>> finish = counted -> {
-                Map<Long, Long> listeners = sum(counted);
-                done.accept(new Read.Overview(
-                        describe(page, listeners),
-                        next,
-                        describe(dead, listeners),
-                        describe(unusual, listeners),
-                        counted.silentCells()));
-            };
-            List<Long> ids = Stream.of(page, dead, unusual)
-                    .flatMap(List::stream)
-                    .map(Room::id)
-                    .distinct()
-                    .toList();
-            if (ids.isEmpty() || largest.byCell().values().stream().allMatch(all -> all.size() < Question.MAX_ITEMS)) {
-                finish.accept(largest);
-            } else {
-                survey.ask(
-                        _ -> new Question.Crowds(ids), finish); // takes the first question's place, so is not refused
-            }
+            done.accept(new Read.Overview(
+                    describe(page, count), next, describe(dead, count), describe(unusual, count), count.silentCells()));
         });
     }
 
@@ -119,26 +98,18 @@ final class Overviews {
         return new ArrayList<>(found);
     }
 
-    private List<Read.RoomNow> describe(List<Room> rooms, Map<Long, Long> listeners) {
+    private List<Read.RoomNow> describe(List<Room> rooms, Headcount count) {
         return rooms.stream()
                 .map(room -> new Read.RoomNow(
                         RoomInfo.of(room),
                         rolls.air(room),
                         rolls.kbitPerS(room),
-                        listeners.getOrDefault(room.id(), 0L),
+                        count.listeners(room),
                         speakers.page(room.id(), "", SPEAKERS_SHOWN).stream()
                                 .map(each -> each.getKey().participant())
                                 // The record of a loss takes a moment longer than the news.
                                 .filter(name -> !room.floor().isHeldBy(name) || rolls.air(room) != Read.Air.LOST)
                                 .toList()))
                 .toList();
-    }
-
-    private static Map<Long, Long> sum(CellSurvey.Replies<List<Crowd>> replies) {
-        Map<Long, Long> listeners = new HashMap<>();
-        replies.byCell()
-                .values()
-                .forEach(crowds -> crowds.forEach(each -> listeners.merge(each.room(), each.listeners(), Long::sum)));
-        return listeners;
     }
 }

@@ -9,6 +9,7 @@ import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -28,8 +29,15 @@ final class Reads {
     private final Overviews overviews;
     private final Keyring keys;
 
-    Reads(RegistryState state, CellSurvey survey, Diagnoses diagnoses, ClusterView cluster, Rolls rolls, Keyring keys) {
-        this.overviews = new Overviews(state, survey, rolls);
+    Reads(
+            Env env,
+            RegistryState state,
+            CellSurvey survey,
+            Diagnoses diagnoses,
+            ClusterView cluster,
+            Rolls rolls,
+            Keyring keys) {
+        this.overviews = new Overviews(env, state, survey, rolls);
         this.diagnoses = diagnoses;
         this.state = state;
         this.survey = survey;

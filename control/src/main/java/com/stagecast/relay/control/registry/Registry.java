@@ -45,6 +45,7 @@ public final class Registry implements Machine, Operations {
     private final ReplicatedLog log;
     private final Proposer proposer;
     private final Calls calls;
+    private final RoomShares shares;
     private final Enrolment enrolment;
     private final Leases leases;
     private final Voters voters;
@@ -65,6 +66,10 @@ public final class Registry implements Machine, Operations {
     private boolean leading;
     private long tendAtNs;
 
+    private interface Writes {
+        void write(String requestId, Write<?> write, Consumer<Answer<Object>> done);
+    }
+
     public Registry(NodeContext context, ReplicatedLog.Opener opener) {
         env = context.env();
         mesh = new Mesh(context, Role.REGISTRY);
@@ -82,19 +87,14 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
+        Judge judge = new Judge(env, state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
-                env,
-                mesh.clock(),
-                state,
-                voters,
-                franchise,
-                barrier,
-                survey,
-                new EndedNames(env, mesh.feed()),
-                this::offer);
+                env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed()), this::offer);
+        shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
         enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh, survey);
         reads = new Reads(
+                env,
                 state,
                 survey,
                 diagnoses,
@@ -130,11 +130,28 @@ public final class Registry implements Machine, Operations {
     /** Call it on the machine's thread. */
     @Override
     public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+        serve(requestId, request, calls::write, done);
+    }
+
+    /** The same for a caller who may act for this room alone, and so gets only a share of what all rooms need. */
+    public <A> void callFor(String room, String requestId, Request<A> request, Consumer<Answer<A>> done) {
+        shares.admit(room, request, done, answered -> serve(requestId, request, this::writeWithinShare, answered));
+    }
+
+    private void writeWithinShare(String requestId, Write<?> write, Consumer<Answer<Object>> done) {
+        if (write instanceof Write.RemoveParticipant removal) {
+            calls.write(requestId, write, shares.inquiryInto(removal), done);
+        } else {
+            calls.write(requestId, write, done);
+        }
+    }
+
+    private <A> void serve(String requestId, Request<A> request, Writes writes, Consumer<Answer<A>> done) {
         @SuppressWarnings("unchecked") // each kind of request is answered with the type that it names
         Consumer<Answer<Object>> answer = any -> done.accept((Answer<A>) any);
         try {
             switch (RequestChecks.checked(requestId, request)) {
-                case Write<?> write -> calls.write(requestId, write, answer);
+                case Write<?> write -> writes.write(requestId, write, answer);
                 case Read<?> read -> calls.catchUp(caughtUp -> read(read, caughtUp, answer));
             }
         } catch (RefusedException e) {

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -106,10 +107,19 @@ final class Warden {
 
     /** A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours. */
     private boolean isNeeded(Slot slot, Node holder) {
+        return isNeeded(slot, holder, List.of());
+    }
+
+    /** The same, if these nodes were gone too. */
+    boolean isNeeded(Slot slot, Node holder, List<Node> without) {
         boolean carriesNothing = brokers.isAnswering(holder.name())
                 ? brokers.steadyNs(holder.name()) >= STEADY_NS && !coverage.mayReachAnyCell(holder)
                 : coverage.isOutvoted(holder);
-        return !carriesNothing && !placement.twins(slot).stream().allMatch(twin -> standsIn(twin, holder));
+        return !carriesNothing
+                && !placement.twins(slot).stream()
+                        .allMatch(twin -> standsIn(twin, holder)
+                                && without.stream()
+                                        .noneMatch(node -> node.name().equals(twin.broker())));
     }
 
     /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */

@@ -38,8 +38,11 @@ public sealed interface Question<R> {
         }
     }
 
-    /** Counts the listeners of these rooms, or with none, of the cell's largest. Empty rooms are left out. */
-    record Crowds(List<Long> rooms) implements Question<List<CellRecords.Crowd>> {
+    /** Counts the listeners of the rooms that have any, in the order of their ids and starting after this one. */
+    record Crowds(long after) implements Question<List<CellRecords.Crowd>> {
+        /** A reply with this many rooms may not be the last. */
+        public static final int PAGE = 4096;
+
         @Override
         public void writeReply(Writer out, List<CellRecords.Crowd> reply) {
             out.list(reply, (w, each) -> w.varint(each.room()).varint(each.listeners()));
@@ -161,7 +164,7 @@ public sealed interface Question<R> {
             case Listeners(long room, String after, int limit) ->
                 out.u8(3).varint(room).text(after).varint(limit);
             case Servers() -> out.u8(4);
-            case Crowds(List<Long> rooms) -> out.u8(6).list(rooms, Writer::varint);
+            case Crowds(long after) -> out.u8(6).varint(after);
             case Builds() -> out.u8(20);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
             case Marks(long room, List<Seat.At> marks) ->
@@ -177,7 +180,7 @@ public sealed interface Question<R> {
             case 3 -> new Listeners(in.varint(), in.text(), Math.min(in.count(), MAX_ITEMS));
             case 4 -> new Servers();
             case 5 -> new Presence(in.varint(), in.varint());
-            case 6 -> new Crowds(in.list(Reader::varint));
+            case 6 -> new Crowds(in.varint());
             case 7 -> new Marks(in.varint(), in.list(Seat.At::read));
             case 20 -> new Builds();
             default -> throw new MalformedException("unknown question");

@@ -11,7 +11,6 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +100,7 @@ public final class Uplink {
         }
         switch (question) {
             case Question.Count count -> answer(from, nonce, count, () -> records.count(count.room()));
-            case Question.Crowds crowds -> answer(from, nonce, crowds, () -> crowds(crowds.rooms()));
+            case Question.Crowds crowds -> answer(from, nonce, crowds, () -> crowds(crowds.after()));
             case Question.Servers servers -> answer(from, nonce, servers, records::servers);
             case Question.Builds builds -> reply(from, nonce, builds, builds());
             case Question.Presence since ->
@@ -128,15 +127,14 @@ public final class Uplink {
         records.catchUp(() -> reply(to, nonce, question, reply.get()));
     }
 
-    private List<CellRecords.Crowd> crowds(List<Long> rooms) {
-        return (rooms.isEmpty() ? records.rooms() : rooms)
-                .stream()
-                        .map(room -> new CellRecords.Crowd(room, records.count(room)))
-                        .filter(crowd -> crowd.listeners() > 0)
-                        .sorted(Comparator.comparingLong(CellRecords.Crowd::listeners)
-                                .reversed())
-                        .limit(Question.MAX_ITEMS)
-                        .toList();
+    private List<CellRecords.Crowd> crowds(long after) {
+        return records.rooms().stream()
+                .filter(room -> room > after)
+                .sorted()
+                .map(room -> new CellRecords.Crowd(room, records.count(room)))
+                .filter(crowd -> crowd.listeners() > 0)
+                .limit(Question.Crowds.PAGE)
+                .toList();
     }
 
     private Map<String, String> builds() {

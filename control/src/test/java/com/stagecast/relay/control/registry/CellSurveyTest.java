@@ -231,6 +231,19 @@ class CellSurveyTest {
         assertThat(registry.catalog().voters(Lane.A)).containsExactly("node-9", "node-8");
     }
 
+    @Test
+    void findsTheSmallestOfThousandsOfRoomsWithListeners() {
+        for (int n = 0; n < 5000; n++) {
+            commit(new Write.CreateRoom("side-" + n));
+            east.crowds.put(registry.catalog().room("side-" + n).id(), n == 4999 ? 1L : 2L);
+        }
+
+        Read.Overview overview = ok(new Read.GetOverview("", 4999, 1));
+
+        assertThat(overview.silentCells()).isEmpty();
+        assertThat(overview.rooms().getFirst().room().name()).isEqualTo("side-4999");
+    }
+
     private Read.PresencePage presence(String cursor) {
         return ok(new Read.ListPresence("final", cursor));
     }
@@ -255,10 +268,14 @@ class CellSurveyTest {
     }
 
     private <A> A ok(Request<A> request) {
+        return ((Answer.Ok<A>) call("", request)).value();
+    }
+
+    private <A> Answer<A> call(String key, Request<A> request) {
         List<Answer<A>> answers = new ArrayList<>();
-        member.env().post(() -> registry.call("", request, answers::add));
+        member.env().post(() -> registry.call(key, request, answers::add));
         world.runUntil(() -> !answers.isEmpty(), 5 * SECOND);
-        return ((Answer.Ok<A>) answers.getFirst()).value();
+        return answers.getFirst();
     }
 
     private NodeContext context(Node node) {
@@ -284,6 +301,7 @@ class CellSurveyTest {
     private final class RoomServer implements CellRecords {
         final NavigableMap<String, Seat> seats = new TreeMap<>();
         final List<Server> servers = new ArrayList<>();
+        final NavigableMap<Long, Long> crowds = new TreeMap<>();
         final Env env;
         final Mesh mesh;
         final Uplink uplink;
@@ -319,12 +337,12 @@ class CellSurveyTest {
 
         @Override
         public long count(long roomId) {
-            return seats.size();
+            return crowds.getOrDefault(roomId, (long) seats.size());
         }
 
         @Override
         public List<Long> rooms() {
-            return List.of();
+            return List.copyOf(crowds.keySet());
         }
 
         @Override

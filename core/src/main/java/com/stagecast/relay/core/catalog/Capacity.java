@@ -17,11 +17,23 @@ public record Capacity(long bytes, String node) implements Comparable<Capacity> 
         bytes = Math.max(LEAST, bytes);
     }
 
-    /** A quarter of the heap is left for the collector to work in. */
     public static Capacity of(Node node, long heapBytes) {
-        long reserved = node.roles().stream().mapToLong(Capacity::reserved).sum();
-        long copies = node.roles().stream().mapToLong(Capacity::copies).sum();
-        return new Capacity((heapBytes / 4 * 3 - reserved) / copies, node.name());
+        return new Capacity(unreserved(node, heapBytes) / copies(node), node.name());
+    }
+
+    /** The weight of assignments that a directory may hold: what is set aside for them, and what its catalog leaves. */
+    public static long forAssignments(Node node, long heapBytes, Catalog catalog) {
+        return reserved(Role.DIRECTORY) + Math.max(0, unreserved(node, heapBytes) - copies(node) * catalog.weight());
+    }
+
+    /** A quarter of the heap is left for the collector to work in. */
+    private static long unreserved(Node node, long heapBytes) {
+        return heapBytes / 4 * 3
+                - node.roles().stream().mapToLong(Capacity::reserved).sum();
+    }
+
+    private static long copies(Node node) {
+        return node.roles().stream().mapToLong(Capacity::copies).sum();
     }
 
     /** What a role needs with no catalog. The registry's is mostly its events and past answers, and their snapshot. */

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.catalog;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class Catalog {
     private final NavigableMap<String, Room> rooms = new TreeMap<>();
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
     private long version;
     private long heardOfVersion;
     private boolean catchingUp;
@@ -80,7 +82,8 @@ public final class Catalog {
 
     /** Replaces everything by the {@link #entries()} of another version. */
     public void restore(long newVersion, List<Entry> entries) {
-        List.of(nodes, cells, slots, rooms, removedParticipants, roomsById).forEach(each -> each.clear());
+        List.of(nodes, cells, slots, rooms, removedParticipants, roomsById, removalsByRoom)
+                .forEach(each -> each.clear());
         weight = 0;
         entries.forEach(this::put);
         version = newVersion;
@@ -195,12 +198,19 @@ public final class Catalog {
         return removedParticipants.size();
     }
 
+    public int removedParticipantCount(long room) {
+        return removalsByRoom.get(room);
+    }
+
     private void put(Entry entry) {
         switch (entry) {
             case Node node -> put(nodes, node.name(), node);
             case Cell cell -> put(cells, cell.name(), cell);
             case Slot slot -> put(slots, slot.id(), slot);
-            case RemovedParticipant removed -> put(removedParticipants, removed.key(), removed);
+            case RemovedParticipant removed -> {
+                removalsByRoom.addTo(removed.room(), removedParticipants.containsKey(removed.key()) ? 0 : 1);
+                put(removedParticipants, removed.key(), removed);
+            }
             case Room room -> {
                 put(rooms, room.name(), room);
                 roomsById.put(room.id(), room);
@@ -217,11 +227,17 @@ public final class Catalog {
         switch (removal.kind()) {
             case NODE -> weight -= Weight.of(nodes.remove(removal.key()));
             case CELL -> weight -= Weight.of(cells.remove(removal.key()));
-            case REMOVED_PARTICIPANT -> weight -= Weight.of(removedParticipants.remove(removal.key()));
+            case REMOVED_PARTICIPANT -> {
+                if (removedParticipants.remove(removal.key()) instanceof RemovedParticipant lifted) {
+                    weight -= Weight.of(lifted);
+                    removalsByRoom.addTo(lifted.room(), -1);
+                }
+            }
             case ROOM -> {
                 Room ended = rooms.remove(removal.key());
                 if (ended != null) {
                     roomsById.remove(ended.id());
+                    removalsByRoom.remove(ended.id());
                     String prefix = RemovedParticipant.key(ended.id(), "");
                     Collection<RemovedParticipant> barred = removedParticipants
                             .subMap(prefix, ended.id() + "0") // '0' follows '/'

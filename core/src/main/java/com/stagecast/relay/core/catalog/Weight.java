@@ -19,6 +19,8 @@ public final class Weight {
 
     private static final int NODE = 1024;
 
+    private static final int ASSIGNMENT = 160;
+
     private Weight() {}
 
     public static long ofRoom(String name, List<String> cells) {
@@ -29,6 +31,11 @@ public final class Weight {
 
     public static long ofRemoval(String participant) {
         return REMOVAL + 2 * of(participant);
+    }
+
+    /** What a directory needs for one assignment, which takes up to twice as much again while a snapshot is made. */
+    public static long ofAssignment(String participant) {
+        return 3 * (ASSIGNMENT + of(participant));
     }
 
     static long of(@Nullable Entry entry) {

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
 import java.util.ArrayList;
@@ -196,6 +198,112 @@ class DrainRefusalTest {
 
         assertThat(answers.getFirst()).isInstanceOf(Answer.Ok.class);
         assertThat(answers).containsExactly(answers.getFirst(), answers.getFirst());
+    }
+
+    @Test
+    void drainsTheOnlyCellOfThousandsOfEmptyRoomsWhileAnotherCellIsSilent() {
+        pinEmptyRooms(1500);
+        show.cluster.ok(new Write.PutCell("dead", 0));
+
+        assertThat(show.cluster.call(drainOf(ONE))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void answersEachOfManyDrainsThatAreSentTogether() {
+        pinEmptyRooms(600);
+        List<Answer<Write.Change>> answers = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            send(0, drainOf(ONE), answers);
+            show.runFor(MS / 2);
+        }
+        show.runFor(5 * SECOND);
+
+        assertThat(answers).hasSize(40).allMatch(Answer.Ok.class::isInstance);
+    }
+
+    @Test
+    void takesNoSilentCellToBeEmpty() {
+        show.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE)));
+        List<Fan> fans = show.seat(5, ONE);
+        show.cluster.ok(drainOf(TWO));
+        silence(ONE);
+
+        assertRefused(new Write.AssignCells(ROOM, List.of(TWO)), "does not answer", fans);
+    }
+
+    @Test
+    void keepsSeatsForTheListenersOfASilentCell() {
+        List<Fan> fans = new ArrayList<>(show.seat(24, ONE));
+        fans.addAll(show.seat(24, TWO));
+        silence(ONE);
+
+        assertRefused(drainOf(ONE), "40 seats for 64 listeners", fans);
+    }
+
+    @Test
+    void removesNoRunningServerOfASilentCellUntilItIsDrained() {
+        List<Fan> fans = show.seat(5, ONE);
+        Node server = show.serverOf(fans.getFirst());
+        silence(ONE);
+
+        assertThat(show.cluster.call(new Write.RemoveNode(server.name())))
+                .asString()
+                .contains("UNAVAILABLE", "drain it first");
+        show.cluster.ok(drainOf(server));
+        show.cluster.ok(new Write.RemoveNode(server.name()));
+    }
+
+    @Test
+    void removesADeadServerOfASilentCell() {
+        Node server = show.nodes(Role.VOICE, ONE).getFirst();
+        show.cluster.fleet().kill(server);
+        silence(ONE);
+        show.runFor(5 * SECOND);
+
+        assertThat(show.cluster.call(new Write.RemoveNode(server.name()))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void keepsTheLastBrokerThatWorks() {
+        List<Fan> fans = show.seat(5, ONE);
+        List<Node> dead = show.rig.nodes().stream()
+                .filter(node -> node.has(Role.BROKER) && node.lane() == Lane.B)
+                .toList();
+        dead.forEach(show.cluster.fleet()::kill);
+        show.runFor(8 * SECOND);
+        String working = show.cluster.ok(new Read.GetCluster()).slots().stream()
+                .filter(slot -> slot.lane() == Lane.A && slot.rooms() > 0)
+                .findFirst()
+                .orElseThrow()
+                .broker();
+
+        assertRefused(new Write.RemoveNode(working), "other lane", fans);
+        show.cluster.ok(new Write.RemoveNode(dead.getFirst().name()));
+    }
+
+    @Test
+    void keepsTheLastBridgeOfACellThatWorks() {
+        List<Fan> fans = show.seat(5, ONE);
+        List<Node> bridges = show.nodes(Role.BRIDGE, ONE);
+        show.cluster.fleet().kill(bridges.getLast());
+        show.runFor(8 * SECOND);
+
+        assertRefused(new Write.RemoveNode(bridges.getFirst().name()), "last bridge", fans);
+    }
+
+    private void silence(String cell) {
+        show.nodes(Role.DIRECTORY, cell).forEach(show.cluster.fleet()::kill);
+        show.runFor(2 * SECOND);
+    }
+
+    private void pinEmptyRooms(int count) {
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+        for (int n = 0; n < count; n++) {
+            send(0, new Write.CreateRoom("side-" + n, List.of(ONE), RoomInfo.Handoff.BARRIER, ""), answers);
+            show.runFor(MS / 2);
+        }
+        show.runFor(SECOND);
+        assertThat(answers).hasSize(count).allMatch(Answer.Ok.class::isInstance);
     }
 
     private <A> void send(int member, Write<A> write, List<Answer<A>> answers) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
@@ -17,6 +19,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -94,6 +97,55 @@ class FullCatalogTest {
     }
 
     @Test
+    void oneRoomsAdminLeavesRemovalsForTheOthers() {
+        restart(cluster.nodes(Role.VOICE).getLast(), 0);
+        cluster.ok(new Write.CreateRoom("mine"));
+        cluster.ok(new Write.CreateRoom("yours"));
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+        for (int i = 0; i < Capacity.LEAST / Weight.ofRemoval(name(0)) + 1000; i++) {
+            callFor("mine", new Write.RemoveParticipant("mine", name(i)), answers);
+            cluster.world().runFor(MS / 4);
+        }
+        cluster.world().runFor(SECOND);
+
+        assertThat(refusal(answers.getLast())).isNotEmpty();
+        callFor("yours", new Write.RemoveParticipant("yours", name(0)), answers);
+        cluster.world().runFor(SECOND);
+        assertThat(answers.getLast()).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void oneRoomsAdminLeavesOpenCallsForTheOthers() {
+        cluster.ok(new Write.CreateRoom("mine"));
+        cluster.ok(new Write.CreateRoom("yours"));
+        List<Answer<Read.Counts>> mine = new ArrayList<>();
+        List<Answer<Read.Counts>> yours = new ArrayList<>();
+        for (int i = 0; i < 20_000; i++) {
+            callFor("mine", new Read.GetCounts("mine"), mine);
+        }
+        callFor("yours", new Read.GetCounts("yours"), yours);
+        cluster.world().runFor(3 * SECOND);
+        assertThat(yours).singleElement().isInstanceOf(Answer.Ok.class);
+
+        callFor("mine", new Read.GetCounts("mine"), mine);
+        cluster.world().runFor(SECOND);
+        assertThat(mine).hasSize(20_001).last().isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    @KnownIssue("the smallest cell's catalog")
+    void keepsTheCatalogWithinTheMemoryOfEveryCell() {
+        cluster = SimCluster.start(Scale.of(2, 2, 100), 1);
+        restart(cluster.nodes(Role.VOICE).getLast(), 0);
+
+        fill();
+
+        assertThat(catalogs().getFirst().weight())
+                .as("the smallest cell's catalog")
+                .isLessThanOrEqualTo(Capacity.LEAST * 7 / 8);
+    }
+
+    @Test
     void endingARoomGivesBackAllThatItTook() {
         long before = catalogs().getFirst().weight();
         cluster.ok(new Write.CreateRoom("final"));
@@ -106,6 +158,11 @@ class FullCatalogTest {
         cluster.ok(new Write.EndRoom("final"));
 
         assertThat(catalogs()).extracting(Catalog::weight).containsOnly(before);
+    }
+
+    private <A> void callFor(String room, Request<A> request, List<Answer<A>> answers) {
+        SimNode member = cluster.nodes(Role.REGISTRY).getFirst();
+        member.process().post(() -> member.machine(Registry.class).callFor(room, "", request, answers::add));
     }
 
     private void restart(SimNode node, long heapBytes) {

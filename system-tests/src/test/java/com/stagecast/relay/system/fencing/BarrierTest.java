@@ -169,6 +169,7 @@ class BarrierTest {
     void stillBlocksTheVotersThatACutOffBrokerCountsOn() {
         stage.isolate("cell-1", "cell-2", "broker-a1", "ann");
 
+        stage.cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 60_000, true));
         stage.cluster.ok(new Write.RemoveCell("cell-1"));
 
         assertPending("bob");

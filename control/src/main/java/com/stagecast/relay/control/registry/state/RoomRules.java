@@ -20,11 +20,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What each write does to a room. A rule refuses before it publishes anything. */
-final class RoomRules {
+public final class RoomRules {
     /** These hold whatever the memory. The leader refuses sooner if some node has too little. */
     static final int MAX_ROOMS = 200_000;
 
-    static final int MAX_REMOVED_PARTICIPANTS = 200_000;
+    public static final int MAX_REMOVED_PARTICIPANTS = 200_000;
 
     private final Catalog catalog;
     private final CatalogFeed feed;

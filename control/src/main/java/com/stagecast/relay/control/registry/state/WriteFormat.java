@@ -33,7 +33,8 @@ final class WriteFormat {
             case Write.RemoveNode w -> out.u8(8).text(w.name());
             case Write.PutCell w -> out.u8(9).text(w.name()).varint(w.weight());
             case Write.RemoveCell w -> out.u8(10).text(w.name());
-            case Write.Drain w -> out.u8(11).choice(w.target()).text(w.name()).varint(w.withinMs());
+            case Write.Drain w ->
+                out.u8(w.force() ? 16 : 11).choice(w.target()).text(w.name()).varint(w.withinMs());
             case Write.CancelDrain w -> out.u8(12).choice(w.target()).text(w.name());
             case Write.PutWebhook w -> out.u8(13).text(w.name()).text(w.url());
             case Write.RemoveWebhook w -> out.u8(14).text(w.name());
@@ -57,6 +58,7 @@ final class WriteFormat {
             case 13 -> new Write.PutWebhook(in.text(), in.text());
             case 14 -> new Write.RemoveWebhook(in.text());
             case 15 -> new Write.EndRoom(in.text(), in.varint());
+            case 16 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint(), true);
             default -> throw new MalformedException("unknown write");
         };
     }

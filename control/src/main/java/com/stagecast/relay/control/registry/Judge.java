@@ -1,0 +1,130 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.uplink.CellRecords.Server;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.env.Env;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the cells what it takes to judge a drain, a removal or an assignment. A cell that is silent may have anybody. */
+final class Judge {
+    private final Env env;
+    private final RegistryState state;
+    private final Catalog catalog;
+    private final CellSurvey survey;
+    private final Voters voters;
+    private final Rolls rolls;
+    private final Franchise franchise;
+    private final RemovalRules removals;
+
+    /** What is asked about one write. It is held again whenever another write gets in first. */
+    interface Inquiry {
+        /** Calls back, unless it throws as {@link CellSurvey#ask} does. */
+        void hold(Consumer<Verdict> done);
+    }
+
+    /** Judges a write by what the cells said, and by the catalog as it is now. */
+    interface Verdict {
+        /** Returns the version to show the {@link Turnstile}, or throws {@link RefusedException}. */
+        long reach();
+    }
+
+    Judge(
+            Env env,
+            RegistryState state,
+            CellSurvey survey,
+            Voters voters,
+            Rolls rolls,
+            Franchise franchise,
+            Warden warden) {
+        this.env = env;
+        this.state = state;
+        this.catalog = state.catalog();
+        this.survey = survey;
+        this.voters = voters;
+        this.rolls = rolls;
+        this.franchise = franchise;
+        removals = new RemovalRules(catalog, voters, rolls, warden);
+    }
+
+    static boolean judges(Write<?> write) {
+        return Turnstile.guards(write) && !(write instanceof Write.Drain drain && drain.force());
+    }
+
+    Inquiry inquiryInto(Write<?> write) {
+        return write instanceof Write.AssignCells assignment ? done -> assign(assignment, done) : new Withdrawal(write);
+    }
+
+    private void assign(Write.AssignCells write, Consumer<Verdict> done) {
+        Room room = catalog.room(write.room());
+        if (room == null || !DrainRules.shutsOut(catalog, write)) {
+            done.accept(catalog::version);
+            return;
+        }
+        Headcount.take(
+                env,
+                catalog,
+                survey,
+                count -> done.accept(() -> {
+                    if (count.mayHaveListeners(room)) {
+                        throw new RefusedException(
+                                Problem.CONFLICT,
+                                (count.listeners(room) > 0
+                                                ? "the room has listeners"
+                                                : "a cell of the room does not answer")
+                                        + ", and every cell that it would have is drained. Undrain one first");
+                    }
+                    return Turnstile.UNJUDGED; // no further drain makes it worse
+                }));
+    }
+
+    /** The cells are asked once, or of many drains that are sent together the last would never have its turn. */
+    private final class Withdrawal implements Inquiry {
+        private final Write<?> write;
+        private @Nullable Verdict verdict;
+
+        Withdrawal(Write<?> write) {
+            this.write = write;
+        }
+
+        /** A room that is assigned while the cells are asked, or later, counts as having listeners. */
+        @Override
+        public void hold(Consumer<Verdict> done) {
+            long askedAt = catalog.version();
+            Predicate<Room> isMoving = room -> state.isAssignedSince(room, askedAt);
+            if (verdict != null) {
+                done.accept(verdict);
+            } else if (DrainRules.roomsAtRisk(catalog, write).isEmpty()) {
+                survey.ask(_ -> new Question.Servers(), onServers(isMoving, done));
+            } else {
+                Headcount.take(
+                        env,
+                        catalog,
+                        survey,
+                        count -> survey.askFurther(
+                                _ -> new Question.Servers(), onServers(isMoving.or(count::mayHaveListeners), done)));
+            }
+        }
+
+        private Consumer<CellSurvey.Replies<List<Server>>> onServers(Predicate<Room> isLive, Consumer<Verdict> done) {
+            return replies -> {
+                verdict = () -> {
+                    ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
+                    franchise.check(write);
+                    removals.check(write, reports);
+                    new DrainRules(catalog, reports, isLive).check(write);
+                    return catalog.version();
+                };
+                done.accept(verdict);
+            };
+        }
+    }
+}

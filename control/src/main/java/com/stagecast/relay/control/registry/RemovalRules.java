@@ -1,0 +1,102 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+
+/**
+ * Refuses to remove nodes that are still needed. Unlike a drain, a removal takes every role of a node, and at once. Like
+ * {@link DrainRules}, this is judged before the log.
+ */
+final class RemovalRules {
+    private static final int MIN_MEMBERS = 3;
+
+    private final Catalog catalog;
+    private final Voters voters;
+    private final Rolls rolls;
+    private final Warden warden;
+
+    RemovalRules(Catalog catalog, Voters voters, Rolls rolls, Warden warden) {
+        this.catalog = catalog;
+        this.voters = voters;
+        this.rolls = rolls;
+        this.warden = warden;
+    }
+
+    /** Throws {@link RefusedException}. */
+    void check(Write<?> write, ServerReports reports) {
+        List<Node> going = catalog.nodes().stream()
+                .filter(node -> switch (write) {
+                    case Write.RemoveNode removal -> node.name().equals(removal.name());
+                    case Write.RemoveCell removal -> node.cell().equals(removal.name());
+                    default -> false;
+                })
+                .toList();
+        for (Node node : going) {
+            for (Role role : node.roles()) {
+                switch (role) {
+                    case REGISTRY -> checkMember(node, going);
+                    case BROKER -> checkBroker(node, going);
+                    case BRIDGE -> checkBridge(node, going);
+                    case VOICE -> checkServer(node, reports);
+                    case DIRECTORY -> {}
+                }
+            }
+        }
+    }
+
+    /** The log judges one member at a time, so of several it would refuse the last when the first were gone. */
+    private void checkMember(Node member, List<Node> going) {
+        long staying = catalog.nodes(Role.REGISTRY).stream()
+                .filter(each -> !going.contains(each))
+                .count();
+        if (going.size() > 1 && staying < MIN_MEMBERS) {
+            throw conflict("node \"" + member.name() + "\" is a member of the registry: add its successor first");
+        }
+    }
+
+    private void checkBroker(Node broker, List<Node> going) {
+        for (Slot slot : catalog.slots()) {
+            if (slot.broker().equals(broker.name()) && warden.isNeeded(slot, broker, going)) {
+                throw conflict(broker.name() + " may be carrying rooms that the other lane is not known to carry."
+                        + " Repair that lane first");
+            }
+        }
+    }
+
+    private void checkBridge(Node bridge, List<Node> going) {
+        boolean feedsServers = catalog.nodes(Role.VOICE, bridge.cell()).stream()
+                .anyMatch(server -> !going.contains(server) && DrainRules.isOpen(catalog, server));
+        boolean isLast = catalog.nodes(Role.BRIDGE, bridge.cell()).stream()
+                .noneMatch(other -> !going.contains(other) && isHeard(other));
+        if (feedsServers && isLast && isHeard(bridge)) {
+            throw conflict(bridge.name() + " is the last bridge of its cell that works."
+                    + " Repair another, or drain the cell first");
+        }
+    }
+
+    private void checkServer(Node server, ServerReports reports) {
+        if (reports.isOnAir(server)) {
+            throw conflict(DrainRules.whyOnAir(server) + ", or stop this one");
+        }
+        if (reports.runsUnseen(server) && DrainRules.isOpen(catalog, server)) {
+            throw new RefusedException(
+                    Problem.UNAVAILABLE,
+                    server.name() + " is running, and its cell's directory does not say who is on it."
+                            + " Try again, or drain it first");
+        }
+    }
+
+    private boolean isHeard(Node bridge) {
+        return voters.isHeard(bridge.name()) || rolls.hears(bridge.name());
+    }
+
+    private static RefusedException conflict(String message) {
+        return new RefusedException(Problem.CONFLICT, message);
+    }
+}

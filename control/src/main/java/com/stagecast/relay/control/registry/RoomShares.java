@@ -1,0 +1,100 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.RoomRules;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Weight;
+import com.stagecast.relay.protocol.env.Env;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the admins of single rooms from using up what all rooms share. A room gets one more of anything only while it
+ * has fewer than are left, so however many it asks for, as many remain for the others.
+ */
+final class RoomShares {
+    private final Env env;
+    private final Catalog catalog;
+    private final Supplier<Capacity> least;
+
+    /** Removals that are open have all been judged by the same count, so there are too few to overrun a share by much. */
+    private final Pool writes = new Pool(2048);
+
+    private final Pool reads = new Pool(CellSurvey.MAX_OPEN);
+    private final Pool diagnoses = new Pool(Diagnoses.MAX_OPEN);
+
+    private static final class Pool {
+        private final Map<String, Integer> byRoom = new HashMap<>();
+        private int left;
+
+        Pool(int size) {
+            left = size;
+        }
+
+        boolean take(String room) {
+            if (byRoom.getOrDefault(room, 0) >= left) {
+                return false;
+            }
+            byRoom.merge(room, 1, Integer::sum);
+            left--;
+            return true;
+        }
+
+        void giveBack(String room) {
+            byRoom.computeIfPresent(room, (_, taken) -> taken == 1 ? null : taken - 1);
+            left++;
+        }
+    }
+
+    RoomShares(Env env, Catalog catalog, Supplier<Capacity> least) {
+        this.env = env;
+        this.catalog = catalog;
+        this.least = least;
+    }
+
+    /** Makes the call, or answers for it if the room has its share open. */
+    <A> void admit(String room, Request<A> request, Consumer<Answer<A>> done, Consumer<Consumer<Answer<A>>> call) {
+        Pool pool = switch (request) {
+            case Write<?> _ -> writes;
+            case Read.Diagnose _ -> diagnoses;
+            case Read<?> _ -> reads;
+        };
+        if (pool.take(room)) {
+            call.accept(answer -> {
+                pool.giveBack(room);
+                done.accept(answer);
+            });
+        } else {
+            env.post(() ->
+                    done.accept(new Answer.Failed<>(Problem.OVERLOADED, "this room has its share of calls open")));
+        }
+    }
+
+    Judge.Inquiry inquiryInto(Write.RemoveParticipant removal) {
+        return done -> done.accept(() -> {
+            if (catalog.room(removal.room()) instanceof Room room
+                    && catalog.removedParticipant(room.id(), removal.participant()) == null
+                    && catalog.removedParticipantCount(room.id()) >= removalsLeft(removal.participant())) {
+                throw new RefusedException(
+                        Problem.LIMIT_REACHED,
+                        "this room has its share of the cluster's removals. A token that names no room can remove more");
+            }
+            return Turnstile.UNJUDGED;
+        });
+    }
+
+    private long removalsLeft(String participant) {
+        return Math.min(
+                RoomRules.MAX_REMOVED_PARTICIPANTS - catalog.removedParticipantCount(),
+                (least.get().bytes() - catalog.weight()) / Weight.ofRemoval(participant));
+    }
+}

@@ -1,0 +1,71 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.uplink.CellRecords.Server;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What is known of the voice servers: from their own cell's directory, or while that is silent from its bridges. */
+final class ServerReports {
+    private final Map<String, Server> reports = new HashMap<>();
+    private final List<String> silentCells;
+    private final Set<String> bridged;
+    private final Rolls rolls;
+
+    ServerReports(Catalog catalog, Voters voters, Rolls rolls, CellSurvey.Replies<List<Server>> replies) {
+        this.rolls = rolls;
+        silentCells = replies.silentCells();
+        bridged = catalog.nodes(Role.BRIDGE).stream()
+                .filter(bridge -> voters.isHeard(bridge.name()))
+                .map(Node::cell)
+                .collect(Collectors.toSet());
+        replies.byCell()
+                .forEach((cell, servers) -> servers.forEach(server -> {
+                    Node node = catalog.node(server.name());
+                    if (node != null && node.cell().equals(cell)) {
+                        reports.put(server.name(), server);
+                    }
+                }));
+    }
+
+    /** A server with no listeners asks for no room, so it cannot tell that its bridges are gone. */
+    boolean works(Node server) {
+        return reports.get(server.name()) instanceof Server report
+                && report.vitals().fed()
+                && bridged.contains(server.cell());
+    }
+
+    /** Whether a speaker who has the floor is known to come in through it. */
+    boolean isOnAir(Node server) {
+        return reports.get(server.name()) instanceof Server report
+                && report.vitals().onAir() > 0;
+    }
+
+    /** Whether it is there, with nobody to say who is on it. */
+    boolean runsUnseen(Node server) {
+        return !reports.containsKey(server.name()) && silentCells.contains(server.cell()) && rolls.hears(server.name());
+    }
+
+    /** Whether neither its directory nor its bridges know of it. */
+    boolean isGone(Node server) {
+        return !reports.containsKey(server.name()) && !runsUnseen(server);
+    }
+
+    /** A server that runs unseen may be full. */
+    long mostListeners(Node server) {
+        if (reports.get(server.name()) instanceof Server report) {
+            return report.listeners();
+        }
+        return runsUnseen(server) ? server.seats() : 0;
+    }
+
+    /** Of all servers but those that run unseen. */
+    long listeners() {
+        return reports.values().stream().mapToLong(Server::listeners).sum();
+    }
+}

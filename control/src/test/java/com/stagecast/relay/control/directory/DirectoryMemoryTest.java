@@ -1,0 +1,121 @@
+package com.stagecast.relay.control.directory;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A directory of one member, and a voice server that brings it 80,000 listeners with the heaviest names. */
+class DirectoryMemoryTest {
+    private static final int BATCHES = 10_000;
+    private static final int SEATS_EACH = 8;
+    private static final List<Node> NODES = List.of(node(1, Role.DIRECTORY), node(2, Role.VOICE));
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final List<Long> verdicts = new ArrayList<>();
+    private long tenure;
+    private long answered;
+
+    @ParameterizedTest
+    @CsvSource({"128, true", "512, false"})
+    void refusesNewcomersWhomItsHeapCannotHold(long heapMib, boolean fills) {
+        NodeContext member = context(NODES.getFirst(), heapMib << 20);
+        ((SimProcess) member.env()).run(new RoomServer(member, state -> new SoloLog(member.env(), state)));
+        NodeContext server = context(NODES.getLast(), Long.MAX_VALUE);
+        Mesh mesh = ((SimProcess) server.env()).run(new Mesh(server, Role.VOICE));
+        mesh.on(Topic.DIRECTORY, (_, in) -> onMessage(DirectoryMessage.read(in)));
+        Consumer<DirectoryMessage> send =
+                message -> mesh.links(Role.DIRECTORY).getFirst().send(message.write(new Writer()));
+        world.runFor(SECOND);
+        send.accept(new DirectoryMessage.Open(1));
+        world.runFor(100 * MS);
+
+        for (int number = 1; number <= BATCHES; number++) {
+            send.accept(batch(number, number));
+            if (number % DirectoryMessage.WINDOW == 0) {
+                long last = number;
+                world.runUntil(() -> answered == last, SECOND);
+            }
+        }
+
+        assertThat(verdicts).hasSize(BATCHES * SEATS_EACH);
+        assertThat(verdicts.subList(0, 70_000)).doesNotContain(DirectoryMessage.Committed.FULL);
+        assertThat(verdicts.getLast() == DirectoryMessage.Committed.FULL).isEqualTo(fills);
+        send.accept(batch(BATCHES + 1, 1));
+        world.runFor(100 * MS);
+        assertThat(verdicts.getLast()).as("for one who has an assignment").isEqualTo(1);
+    }
+
+    private DirectoryMessage batch(int number, int listeners) {
+        return new DirectoryMessage.Batch(
+                tenure,
+                number,
+                IntStream.range(0, SEATS_EACH)
+                        .mapToObj(n -> new Seat(1, "ж%0126d".formatted(listeners * SEATS_EACH + n)))
+                        .map(seat -> new Seat.Stake(seat, 1, 0))
+                        .toList());
+    }
+
+    private void onMessage(DirectoryMessage message) {
+        if (message instanceof DirectoryMessage.Opened opened) {
+            tenure = opened.tenure();
+        } else if (message instanceof DirectoryMessage.Committed committed) {
+            answered++;
+            verdicts.addAll(committed.verdicts());
+        }
+    }
+
+    private NodeContext context(Node node, long heapBytes) {
+        Env env = world.spawn(node.addressOf(node.roles().getFirst()));
+        return new NodeContext(
+                env, node, new Keyring(Provision.of(clusterKey, node)), NODES, (_, _) -> null, heapBytes);
+    }
+
+    private static Node node(int number, Role role) {
+        String name = "node-" + number;
+        return new Node(name, List.of(role), "east", Lane.A, false, "", name, Address.ipv4(number, 7000), 10, 0);
+    }
+
+    private record SoloLog(Env env, ReplicatedState state) implements ReplicatedLog {
+        @Override
+        public void submit(byte[] command, Consumer<Outcome> done) {
+            env.post(() -> done.accept(new Outcome.Applied(state.apply(command))));
+        }
+
+        @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
+        public String leader() {
+            return "node-1";
+        }
+    }
+}
