@@ -157,7 +157,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
-            Gate gate = memory.gateFor(repair(directory).last(), setup.tuning().gate());
+            Repair.Contents disk = repair(directory);
+            Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
+            if (!gate.isCaughtUp() && LoneStart.check(setup, directory, disk, tls) == LoneStart.Verdict.OUTGROWN) {
+                return Memory.NONE;
+            }
             requireFreePort();
             try (Engine engine =
                     new Engine(setup, gate, tls, directory, state, proposals, consultations, () -> backup(state))) {

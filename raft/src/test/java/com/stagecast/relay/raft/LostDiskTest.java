@@ -157,6 +157,27 @@ class LostDiskTest {
         }
     }
 
+    @Test
+    void aDiskFromWhenItsMemberWasAloneFoundsNoSecondGroup() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("first");
+            group.stopAll();
+            Disks.copy(group.disk("m0"), group.disk("old-m0"));
+            group.seeds.addAll(List.of(TestGroup.newMember("m1"), TestGroup.newMember("m2")));
+            group.names().forEach(group::start);
+            TestGroup.await("all to answer", () -> group.status().size() == 3);
+            group.leader();
+            group.setMembers();
+            group.write("acknowledged");
+            group.stopAll();
+            lose(group, "m0", Loss.ROLLED_BACK);
+
+            group.start("m0");
+            assertThat(group.electsSoon()).isFalse();
+            assertThat(group.startAll().settledLines()).contains("first", "acknowledged");
+        }
+    }
+
     /** The two cannot tell this from {@link #keepsAWriteWhoseOnlySoundCopyIsAway}, where to go on would lose a write. */
     @Test
     @KnownIssue("two of three are up")

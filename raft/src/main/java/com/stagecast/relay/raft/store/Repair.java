@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.FileUtils;
@@ -33,7 +34,20 @@ public final class Repair {
      * @param findings what was wrong, a sentence for each file
      */
     public record Contents(
-            long term, TermIndex last, Archive snapshot, List<LogEntryProto> entries, List<String> findings) {}
+            long term, TermIndex last, Archive snapshot, List<LogEntryProto> entries, List<String> findings) {
+        /** The names in the last list of members, the old and the new during a change. Empty if it has no such list. */
+        public List<String> members() throws IOException {
+            RaftConfigurationProto newest = entries.reversed().stream()
+                    .filter(LogEntryProto::hasConfigurationEntry)
+                    .findFirst()
+                    .orElse(LogEntryProto.parseFrom(snapshot.configuration()))
+                    .getConfigurationEntry();
+            return Stream.concat(newest.getPeersList().stream(), newest.getOldPeersList().stream())
+                    .map(peer -> peer.getId().toStringUtf8())
+                    .distinct()
+                    .toList();
+        }
+    }
 
     private final DataDirectory directory;
     private final List<String> findings = new ArrayList<>();

@@ -1,0 +1,18 @@
+# One old disk forked a group that had been grown from one member
+
+**Found by** a model-run test of the records' tools, on real processes.
+
+**How it showed.** A registry of one was imaged, grown to three, and given ten rooms. With all stopped, the first member got its image back.
+It then led alone, lacked the ten rooms, and acknowledged writes that the others never got.
+
+**Cause.** Ratis elects a member whose log lists it alone, with no vote for the gate to stop. Its new term made the old disk the longest log, and the longest log says who the members are.
+
+**Fix.** If the cluster file lists more, `LoneStart` asks them before Ratis starts. A longer log of the same history that lists this member among others shows that the disk is old, and it is set aside.
+
+**Rejected.** Judging it in the gate, after the start: the election has by then raised the old log's term. Pausing Ratis's elections, which can be asked for only once its timer runs.
+
+**Cost.** While a group of one is being grown, its member does not restart until the newcomers answer or are taken out of the file. It counts each try as a fault, and `records status` shows it as silent.
+
+**Left.** An image that brings back the old cluster file too, or one of a member that has since been taken out of the group.
+
+**Test.** `LostDiskTest.aDiskFromWhenItsMemberWasAloneFoundsNoSecondGroup`.
