@@ -165,7 +165,7 @@ final class Calls {
         try {
             inquiry.hold(verdict -> {
                 if (beingJudged.remove(open)) {
-                    decide(open, call, verdict);
+                    decide(open, verdict);
                 }
             });
         } catch (RefusedException e) {
@@ -175,7 +175,7 @@ final class Calls {
     }
 
     /** Another copy of the call may be on its way, so only the log can say which answer is the first. */
-    private void decide(Open open, Command.Call call, Judge.Verdict verdict) {
+    private void decide(Open open, Judge.Verdict verdict) {
         try {
             open.judgedAtVersion = verdict.reach();
         } catch (RefusedException e) {

@@ -50,10 +50,6 @@ final class Headcount {
         return byRoom.getOrDefault(room.id(), 0L);
     }
 
-    boolean mayHaveListeners(Room room) {
-        return listeners(room) > 0 || silent.stream().anyMatch(room::allows);
-    }
-
     List<String> silentCells() {
         return List.copyOf(silent);
     }

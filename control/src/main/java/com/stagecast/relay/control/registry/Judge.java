@@ -7,7 +7,9 @@ import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks the cells what it takes to judge a drain, a removal or an assignment. A cell that is silent may have anybody. */
 final class Judge {
     private final Env env;
+    private final ClusterClock clock;
     private final RegistryState state;
     private final Catalog catalog;
     private final CellSurvey survey;
@@ -39,6 +42,7 @@ final class Judge {
 
     Judge(
             Env env,
+            ClusterClock clock,
             RegistryState state,
             CellSurvey survey,
             Voters voters,
@@ -46,6 +50,7 @@ final class Judge {
             Franchise franchise,
             Warden warden) {
         this.env = env;
+        this.clock = clock;
         this.state = state;
         this.catalog = state.catalog();
         this.survey = survey;
@@ -74,7 +79,7 @@ final class Judge {
                 catalog,
                 survey,
                 count -> done.accept(() -> {
-                    if (count.mayHaveListeners(room)) {
+                    if (mayHaveListeners(room, count)) {
                         throw new RefusedException(
                                 Problem.CONFLICT,
                                 (count.listeners(room) > 0
@@ -84,6 +89,18 @@ final class Judge {
                     }
                     return Turnstile.UNJUDGED; // no further drain makes it worse
                 }));
+    }
+
+    private boolean mayHaveListeners(Room room, Headcount count) {
+        return count.listeners(room) > 0
+                || count.silentCells().stream().anyMatch(cell -> room.allows(cell) && !isClosedTo(room, cell));
+    }
+
+    /** A cell that drains admits nobody to a newer room. Past the deadline it has cut everybody off, or has no audio. */
+    private boolean isClosedTo(Room room, String name) {
+        Cell cell = catalog.cell(name);
+        return cell == null
+                || (cell.drainByMs() != 0 && (room.id() > state.lastWithdrawal() || clock.nowMs() >= cell.drainByMs()));
     }
 
     /** The cells are asked once, or of many drains that are sent together the last would never have its turn. */
@@ -110,7 +127,8 @@ final class Judge {
                         catalog,
                         survey,
                         count -> survey.askFurther(
-                                _ -> new Question.Servers(), onServers(isMoving.or(count::mayHaveListeners), done)));
+                                _ -> new Question.Servers(),
+                                onServers(isMoving.or(room -> mayHaveListeners(room, count)), done)));
             }
         }
 

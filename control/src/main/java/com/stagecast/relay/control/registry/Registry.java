@@ -87,7 +87,7 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh);
-        Judge judge = new Judge(env, state, survey, voters, rolls, franchise, warden);
+        Judge judge = new Judge(env, mesh.clock(), state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
                 env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed()), this::offer);
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);

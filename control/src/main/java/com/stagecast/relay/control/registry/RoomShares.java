@@ -81,7 +81,8 @@ final class RoomShares {
 
     Judge.Inquiry inquiryInto(Write.RemoveParticipant removal) {
         return done -> done.accept(() -> {
-            if (catalog.room(removal.room()) instanceof Room room
+            Room room = catalog.room(removal.room());
+            if (room != null
                     && catalog.removedParticipant(room.id(), removal.participant()) == null
                     && catalog.removedParticipantCount(room.id()) >= removalsLeft(removal.participant())) {
                 throw new RefusedException(

@@ -35,15 +35,14 @@ final class ServerReports {
 
     /** A server with no listeners asks for no room, so it cannot tell that its bridges are gone. */
     boolean works(Node server) {
-        return reports.get(server.name()) instanceof Server report
-                && report.vitals().fed()
-                && bridged.contains(server.cell());
+        Server report = reports.get(server.name());
+        return report != null && report.vitals().fed() && bridged.contains(server.cell());
     }
 
     /** Whether a speaker who has the floor is known to come in through it. */
     boolean isOnAir(Node server) {
-        return reports.get(server.name()) instanceof Server report
-                && report.vitals().onAir() > 0;
+        Server report = reports.get(server.name());
+        return report != null && report.vitals().onAir() > 0;
     }
 
     /** Whether it is there, with nobody to say who is on it. */
@@ -58,7 +57,8 @@ final class ServerReports {
 
     /** A server that runs unseen may be full. */
     long mostListeners(Node server) {
-        if (reports.get(server.name()) instanceof Server report) {
+        Server report = reports.get(server.name());
+        if (report != null) {
             return report.listeners();
         }
         return runsUnseen(server) ? server.seats() : 0;

@@ -228,7 +228,8 @@ public final class Catalog {
             case NODE -> weight -= Weight.of(nodes.remove(removal.key()));
             case CELL -> weight -= Weight.of(cells.remove(removal.key()));
             case REMOVED_PARTICIPANT -> {
-                if (removedParticipants.remove(removal.key()) instanceof RemovedParticipant lifted) {
+                RemovedParticipant lifted = removedParticipants.remove(removal.key());
+                if (lifted != null) {
                     weight -= Weight.of(lifted);
                     removalsByRoom.addTo(lifted.room(), -1);
                 }

@@ -232,6 +232,25 @@ class DrainRefusalTest {
     }
 
     @Test
+    void expectsNobodyInASilentCellWhoseDrainIsOver() {
+        show.cluster.ok(drainOf(TWO));
+        silence(TWO);
+
+        assertThat(show.cluster.call(new Write.AssignCells(ROOM, List.of(TWO)))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void expectsNobodyInASilentCellThatWasDrainingBeforeTheRoomWasMade() {
+        show.cluster.ok(new Write.Drain(Write.Target.CELL, TWO, 60_000));
+        show.cluster.ok(new Write.CreateRoom("newer"));
+        silence(TWO);
+
+        assertThat(show.cluster.call(new Write.AssignCells("newer", List.of(TWO))))
+                .isInstanceOf(Answer.Ok.class);
+        assertRefused(new Write.AssignCells(ROOM, List.of(TWO)), "does not answer", List.of());
+    }
+
+    @Test
     void keepsSeatsForTheListenersOfASilentCell() {
         List<Fan> fans = new ArrayList<>(show.seat(24, ONE));
         fans.addAll(show.seat(24, TWO));
