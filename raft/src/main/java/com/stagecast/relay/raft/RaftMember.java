@@ -215,12 +215,17 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     }
 
     private CompletableFuture<byte[]> backup(Replica state) {
-        CompletableFuture<Outcome> barrier = new CompletableFuture<>();
-        env.post(() -> proposals.submit(Entry.BARRIER, new byte[0], barrier::complete));
-        return barrier.thenCompose(outcome -> outcome instanceof Outcome.Applied
-                        ? state.capture()
-                        : CompletableFuture.failedFuture(new IOException(setup.name() + " does not lead")))
-                .thenApplyAsync(this::archive, Thread::startVirtualThread);
+        CompletableFuture<Void> barrier = new CompletableFuture<>();
+        env.post(() -> proposals.submit(Entry.BARRIER, new byte[0], outcome -> {
+            if (!(outcome instanceof Outcome.Applied)) {
+                barrier.completeExceptionally(new IOException(setup.name() + " does not lead"));
+            } else if (state.isBlank()) {
+                barrier.completeExceptionally(new IOException(setup.group().name() + " has no records to back up"));
+            } else {
+                barrier.complete(null);
+            }
+        }));
+        return barrier.thenCompose(_ -> state.capture()).thenApplyAsync(this::archive, Thread::startVirtualThread);
     }
 
     private byte[] archive(Replica.Capture capture) {

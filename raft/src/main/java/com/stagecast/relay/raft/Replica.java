@@ -114,6 +114,11 @@ final class Replica {
         return capture;
     }
 
+    /** On the machine's thread. */
+    boolean isBlank() {
+        return state.isBlank();
+    }
+
     long appliedIndex() {
         return applied.getIndex();
     }

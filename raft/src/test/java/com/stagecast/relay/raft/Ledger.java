@@ -27,6 +27,11 @@ final class Ledger implements ReplicatedState {
     }
 
     @Override
+    public boolean isBlank() {
+        return lines.isEmpty();
+    }
+
+    @Override
     public void restore(InputStream in) throws IOException {
         lines.clear();
         new String(in.readAllBytes(), UTF_8).lines().forEach(lines::add);

@@ -48,6 +48,11 @@ public interface ReplicatedState {
 
     Snapshot snapshot();
 
+    /** Whether it lacks even what a new group begins with. A backup of it could only displace a good one. */
+    default boolean isBlank() {
+        return false;
+    }
+
     /** Replaces the whole state by a snapshot's. */
     void restore(InputStream in) throws IOException;
 

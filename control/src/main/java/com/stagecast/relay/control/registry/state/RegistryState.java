@@ -135,8 +135,16 @@ public final class RegistryState implements ReplicatedState {
 
     @Override
     public void onRecovered(long wallMs) {
+        if (isBlank()) {
+            events.markGap(wallMs * 1000); // where the first catalog is to begin
+        }
         leap(wallMs, events::markGap, room -> rooms.freeAfterLoss(room, wallMs));
         observer.onRecovered();
+    }
+
+    @Override
+    public boolean isBlank() {
+        return catalog.version() == 0;
     }
 
     /** A restore lets nobody back in. */
@@ -237,12 +245,13 @@ public final class RegistryState implements ReplicatedState {
             case Command.Renew(long fence, Floor leaver) -> rooms.renew(fence, leaver);
             case Command.Found(long atMs) -> {
                 if (catalog.version() == 0) {
-                    events.startAfter(atMs * 1000);
+                    events.startAfter(events.lastGap() > 0 ? events.lastGap() : atMs * 1000);
                 }
             }
             case Command.Seed(List<Entry> entries) -> {
                 if (catalog.version() == 0) {
-                    feed.restore(FirstCatalog.VERSION, entries); // as a whole, so that no node sees half a cluster
+                    // As a whole, so that no node sees half a cluster.
+                    feed.restore(Math.max(FirstCatalog.VERSION, events.lastGap()), entries);
                 }
             }
             case Command.Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->

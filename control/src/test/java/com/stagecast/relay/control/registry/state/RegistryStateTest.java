@@ -290,6 +290,21 @@ class RegistryStateTest {
     }
 
     @Test
+    void issuesNoRoomIdOrGrantAgainAfterARestoreToNothing() throws IOException {
+        long restoredMs = 1_800_000_000_000L;
+        state = empty();
+        state.onRecovered(restoredMs);
+        state = restored(bytesOf(state.snapshot()));
+
+        apply(new Command.Found(restoredMs + 5000), new Command.Seed(FirstCatalog.of(NODES)));
+        long place = state.events().after("", 0, 10).next();
+        assertThat(state.events().isForeign(place, state.catalog().version())).isFalse();
+        write(new Write.CreateRoom("final"));
+
+        assertThat(state.catalog().room("final").id()).isGreaterThan(restoredMs * 1000);
+    }
+
+    @Test
     void forgetsTheEventsThatTheSecondReleasesRestoreForgot() {
         write(new Write.CreateRoom("final"));
 
