@@ -165,7 +165,7 @@ final class Calls {
         try {
             inquiry.hold(verdict -> {
                 if (beingJudged.remove(open)) {
-                    decide(open, verdict);
+                    decide(open, call, verdict);
                 }
             });
         } catch (RefusedException e) {
@@ -175,12 +175,16 @@ final class Calls {
     }
 
     /** Another copy of the call may be on its way, so only the log can say which answer is the first. */
-    private void decide(Open open, Judge.Verdict verdict) {
+    private void decide(Open open, Command.Call call, Judge.Verdict verdict) {
         try {
             open.judgedAtVersion = verdict.reach();
         } catch (RefusedException e) {
-            finish(open, e.toAnswer());
-            return;
+            Answer.Failed<?> refusal = e.toAnswer();
+            if (refusal.problem().isRetryable()) {
+                finish(open, e.toAnswer());
+                return;
+            }
+            open.command = new Command.Refuse(call, refusal.problem(), refusal.message());
         }
         open(open);
     }
@@ -217,7 +221,9 @@ final class Calls {
 
     private void answerOnceItHolds(Open call, Room room) {
         Floor floor = room.floor();
-        switch (((Command.Call) call.command).write()) {
+        Command.Call asked =
+                call.command instanceof Command.Refuse refusal ? refusal.call() : (Command.Call) call.command;
+        switch (asked.write()) {
             case Write.EndRoom _ -> awaitBrokers(new AtBarrier(call, room, Long.MAX_VALUE));
             case Write.RemoveParticipant _ -> awaitBrokers(new AtBarrier(call, room, floor.grant()));
             case Write.CreateRoom _ when endedNames.isInDoubt(room.name()) -> namesakes.add(new Namesake(call, room));

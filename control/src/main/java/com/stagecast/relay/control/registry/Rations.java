@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.core.catalog.Capacity;
@@ -49,6 +50,7 @@ final class Rations {
         if (growth > 0 && catalog.weight() + inFlight + growth > limit && !isBoundToFail(call.write())) {
             return new Command.Refuse(
                     call,
+                    Problem.LIMIT_REACHED,
                     "the catalog is as large as the memory of " + capacity.node()
                             + " allows. End some rooms, or give that node a larger heap");
         }

@@ -4,6 +4,7 @@ import com.stagecast.relay.control.lead.Duty;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Operations;
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
@@ -253,7 +254,11 @@ public final class Registry implements Machine, Operations {
     }
 
     private void admit(Command command, long judgedAtVersion) {
-        if (command instanceof Command.Call call && Turnstile.guards(call.write())) {
+        if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
+            // The log gives the first answer in place of this one, for as long as it has that.
+            String why = "this request id was used so long ago that its answer is forgotten. Nothing was done again";
+            proposer.propose(new Command.Refuse(call, Problem.REQUEST_ID_REUSED, why));
+        } else if (command instanceof Command.Call call && Turnstile.guards(call.write())) {
             turnstile.admit(call, judgedAtVersion);
         } else {
             proposer.propose(Command.forLog(command));

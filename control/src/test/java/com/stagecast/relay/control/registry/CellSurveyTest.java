@@ -7,7 +7,9 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
@@ -31,10 +33,14 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -242,6 +248,23 @@ class CellSurveyTest {
 
         assertThat(overview.silentCells()).isEmpty();
         assertThat(overview.rooms().getFirst().room().name()).isEqualTo("side-4999");
+    }
+
+    @Test
+    void appliesNoWriteAgainWhoseAnswerIsForgotten() throws IOException {
+        Write<RoomInfo> write = new Write.AssignCells("final", List.of("east"));
+        assertThat(call("once", write)).isInstanceOf(Answer.Ok.class);
+        ok(new Write.AssignCells("final", List.of("west")));
+        for (int n = 0; n < 300_000; n++) {
+            Command other = new Command.Call(n, new UUID(1, n), 0, new Write.RevokeFloor("final"));
+            registryState.apply(Command.toLogEntry(List.of(other)));
+        }
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        registryState.snapshot().writeTo(snapshot);
+        registryState.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+
+        assertThat(call("once", write)).asString().contains("REQUEST_ID_REUSED");
+        assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
     }
 
     private Read.PresencePage presence(String cursor) {

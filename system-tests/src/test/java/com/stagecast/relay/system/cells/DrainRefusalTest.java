@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No drain, removal or assignment leaves listeners with nowhere to go, unless it is forced. */
 class DrainRefusalTest {
@@ -221,6 +222,25 @@ class DrainRefusalTest {
         assertThat(answers).hasSize(40).allMatch(Answer.Ok.class::isInstance);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesARefusalAgainUnderItsKeyThoughItsCauseIsGone(boolean assigns) {
+        show.seat(5, ONE);
+        show.cluster.ok(drainOf(TWO));
+        Write<?> write = assigns ? new Write.AssignCells(ROOM, List.of(TWO)) : drainOf(ONE);
+
+        Answer<?> first = callAt(0, "once", write);
+        long version =
+                show.cluster.ok(new Write.CancelDrain(Write.Target.CELL, TWO)).version();
+
+        assertThat(first).asString().contains("CONFLICT");
+        assertThat(callAt(1, "once", write)).isEqualTo(first);
+        assertThat(callAt(2, "once", new Write.Drain(Write.Target.CELL, ONE, 1000, true)))
+                .asString()
+                .contains("REQUEST_ID_REUSED");
+        assertThat(show.cluster.ok(new Read.GetCluster()).version()).isEqualTo(version);
+    }
+
     @Test
     void takesNoSilentCellToBeEmpty() {
         show.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE)));
@@ -323,6 +343,12 @@ class DrainRefusalTest {
         }
         show.runFor(SECOND);
         assertThat(answers).hasSize(count).allMatch(Answer.Ok.class::isInstance);
+    }
+
+    private Answer<?> callAt(int member, String key, Write<?> write) {
+        var answers = show.send(show.cluster.nodes(Role.REGISTRY).get(member), key, write);
+        show.runFor(SECOND);
+        return answers.getFirst();
     }
 
     private <A> void send(int member, Write<A> write, List<Answer<A>> answers) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
@@ -38,8 +39,13 @@ public sealed interface Command {
     /** Gives a notice that is not scheduled again, to the holder of this floor. */
     record Renew(long fence, Floor leaver) implements Command {}
 
-    /** A call that is answered with this message and not applied, since some node lacks the memory for it. */
-    record Refuse(Call call, String message) implements Command {}
+    /** A call that was refused before the log. It is logged all the same, so that no other copy of it is applied. */
+    record Refuse(Call call, Problem problem, String message) implements Awaited {
+        @Override
+        public long nonce() {
+            return call.nonce();
+        }
+    }
 
     /** The first catalog. */
     record Seed(List<Entry> entries) implements Command {}
@@ -107,8 +113,8 @@ public sealed interface Command {
                 out.u8(2).u64(nonce).u64(id.getMostSignificantBits()).u64(id.getLeastSignificantBits());
                 WriteFormat.write(out.varint(atMs), write);
             }
-            case Refuse(Call call, String message) -> {
-                write(out.u8(30), call);
+            case Refuse(Call call, Problem problem, String message) -> {
+                write(problem == Problem.LIMIT_REACHED ? out.u8(30) : out.u8(31).choice(problem), call);
                 out.text(message);
             }
             case Announce(Call call) -> write(out.u8(20), call);
@@ -151,7 +157,11 @@ public sealed interface Command {
             case 9 -> new Delivered(in.text(), in.varint());
             case 20 -> new Announce(readInnerCall(in));
             case 21 -> new Schedule(in.varint(), in.varint());
-            case 30 -> new Refuse(readInnerCall(in), in.text());
+            case 30 -> new Refuse(readInnerCall(in), Problem.LIMIT_REACHED, in.text());
+            case 31 -> {
+                Problem problem = in.choice(Problem.values());
+                yield new Refuse(readInnerCall(in), problem, in.text());
+            }
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());

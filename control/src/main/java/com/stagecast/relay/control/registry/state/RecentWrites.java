@@ -19,6 +19,8 @@ final class RecentWrites {
     /** Bounds their memory when names are long. It is 167 bytes a result, which holds names of 140 bytes in all. */
     static final int KEPT_BYTES = 32 << 20;
 
+    final SpentKeys spent = new SpentKeys();
+
     private final SequencedMap<UUID, Done> byId = new LinkedHashMap<>();
     private long bytes;
 
@@ -55,7 +57,9 @@ final class RecentWrites {
         Result result = apply.get();
         add(new Done(call.requestId(), checksum.getValue(), result));
         while (byId.size() > KEPT || bytes > KEPT_BYTES) {
-            bytes -= byId.pollFirstEntry().getValue().result.length;
+            Done oldest = byId.pollFirstEntry().getValue();
+            bytes -= oldest.result.length;
+            spent.add(oldest.id);
         }
         return result;
     }

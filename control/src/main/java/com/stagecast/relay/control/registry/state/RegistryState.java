@@ -116,6 +116,11 @@ public final class RegistryState implements ReplicatedState {
         return recentWrites.has(requestId);
     }
 
+    /** Whether a write under this request id has been answered, even if that answer is no longer kept. */
+    public boolean wasUsed(UUID requestId) {
+        return hasAnswered(requestId) || recentWrites.spent.has(requestId);
+    }
+
     /** A catalog version that has every write so far that {@linkplain Write#withdraws withdraws} nodes. */
     public long lastWithdrawal() {
         return lastWithdrawal;
@@ -204,7 +209,8 @@ public final class RegistryState implements ReplicatedState {
                 speakers.snapshot(),
                 events.snapshotOfGaps(),
                 Snapshot.of(webhooks.snapshotOfPages()),
-                events.snapshotOfOrigin()));
+                events.snapshotOfOrigin(),
+                recentWrites.spent.snapshot()));
     }
 
     @Override
@@ -223,6 +229,7 @@ public final class RegistryState implements ReplicatedState {
             events.restoreGaps(in);
             webhooks.restorePages(in);
             events.restoreOrigin(in);
+            recentWrites.spent.restore(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -236,10 +243,8 @@ public final class RegistryState implements ReplicatedState {
         switch (command) {
             case Command.Mark(long nonce) -> observer.onMark(nonce);
             case Command.Call call -> answer(call, false);
-            case Command.Refuse(Command.Call call, String message) ->
-                observer.onResult(
-                        call.nonce(),
-                        recentWrites.once(call, () -> new Result.Refused(Problem.LIMIT_REACHED, message)));
+            case Command.Refuse(Command.Call call, Problem problem, String message) ->
+                observer.onResult(call.nonce(), recentWrites.once(call, () -> new Result.Refused(problem, message)));
             case Command.Announce(Command.Call call) -> answer(call, true);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver) -> rooms.renew(fence, leaver);

@@ -1,0 +1,73 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.protocol.wire.Reader;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+
+/** The request ids whose answers are no longer kept, in eight bytes each. It is enough to know not to apply them again. */
+final class SpentKeys {
+    private static final int BLOCK = 1 << 16;
+
+    /** At least this many are known, in 16 MiB. */
+    static final int KEPT = 32 * BLOCK;
+
+    /** Oldest first. Each is sorted, and never changes. */
+    private final Deque<long[]> blocks = new ArrayDeque<>();
+
+    private final LongSet newest = new LongOpenHashSet();
+
+    void add(UUID id) {
+        newest.add(digest(id));
+        if (newest.size() == BLOCK) {
+            blocks.add(sortedNewest());
+            newest.clear();
+            if (blocks.size() > KEPT / BLOCK) {
+                blocks.remove();
+            }
+        }
+    }
+
+    boolean has(UUID id) {
+        long digest = digest(id);
+        return newest.contains(digest) || blocks.stream().anyMatch(block -> Arrays.binarySearch(block, digest) >= 0);
+    }
+
+    Snapshot snapshot() {
+        List<long[]> all = new ArrayList<>(blocks);
+        if (!newest.isEmpty()) {
+            all.add(sortedNewest());
+        }
+        return Snapshot.ofList(all, (out, block) -> {
+            out.varint(block.length);
+            Arrays.stream(block).forEach(out::u64);
+        });
+    }
+
+    /** An older snapshot has none. */
+    void restore(Reader in) {
+        blocks.clear();
+        newest.clear();
+        if (in.remaining() > 0) {
+            blocks.addAll(in.list(block ->
+                    block.list(Reader::u64).stream().mapToLong(Long::longValue).toArray()));
+        }
+        if (!blocks.isEmpty() && blocks.getLast().length < BLOCK) {
+            Arrays.stream(blocks.removeLast()).forEach(newest::add);
+        }
+    }
+
+    private long[] sortedNewest() {
+        return newest.longStream().sorted().toArray();
+    }
+
+    private static long digest(UUID id) {
+        return id.getMostSignificantBits() ^ id.getLeastSignificantBits();
+    }
+}
