@@ -18,15 +18,19 @@ import java.util.logging.Logger;
 abstract class Callbacks {
     private long thrown;
 
-    /** Logs the 1st, 2nd, 4th, 8th and so on, since a callback that always throws does so 50 times a second. */
     final void call(String name, Runnable callback) {
         try {
             callback.run();
         } catch (Exception e) { // Kotlin throws checked ones too
-            if (Long.bitCount(++thrown) == 1) {
-                Logger.getLogger(Callbacks.class.getName())
-                        .log(Level.SEVERE, "The application's " + name + " threw (" + thrown + " so far)", e);
-            }
+            log(name, e);
+        }
+    }
+
+    /** Logs the 1st, 2nd, 4th, 8th and so on, since a callback that always throws does so 50 times a second. */
+    final void log(String name, Exception e) {
+        if (Long.bitCount(++thrown) == 1) {
+            Logger.getLogger(Callbacks.class.getName())
+                    .log(Level.SEVERE, "The application's " + name + " threw (" + thrown + " so far)", e);
         }
     }
 
@@ -39,7 +43,11 @@ abstract class Callbacks {
 
         @Override
         public void onFrame(Frame frame) {
-            call("onFrame", () -> application.onFrame(frame));
+            try { // with no lambda: linking or allocating one can take longer than the frame has left
+                application.onFrame(frame);
+            } catch (Exception e) {
+                log("onFrame", e);
+            }
         }
 
         @Override

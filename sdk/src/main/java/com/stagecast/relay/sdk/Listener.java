@@ -30,7 +30,7 @@ public final class Listener implements AutoCloseable {
         return new Listener(new ClientLoop<>(
                 "stagecast-listener",
                 relay,
-                env -> new ListenerMachine(env, relay, token, options, new Callbacks.OfListener(events)),
+                loop -> new ListenerMachine(loop, relay, token, options, new Callbacks.OfListener(events), loop::aside),
                 ListenerMachine::fail));
     }
 

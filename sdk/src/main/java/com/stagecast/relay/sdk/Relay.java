@@ -88,6 +88,16 @@ public final class Relay {
         return doors.gateways();
     }
 
+    /** The URL of the HTTP server of a door that is known only by its address. */
+    public static String gatewayAt(Address door) {
+        return urlOf(door.toSocketAddress().getAddress(), door.toString());
+    }
+
+    /** A node that binds a loopback address serves plain HTTP. */
+    private static String urlOf(InetAddress ip, String authority) {
+        return (ip.isLoopbackAddress() ? "http://" : "https://") + authority;
+    }
+
     /** Looks up every address of every door, which blocks. One that resolves is enough; with none, the doors stay. */
     public void lookUp() throws UnknownHostException {
         Map<Address, String> found = new LinkedHashMap<>();
@@ -95,9 +105,7 @@ public final class Relay {
         for (InetSocketAddress door : names) {
             try {
                 for (InetAddress ip : resolver.addressesOf(door.getHostString())) {
-                    // A node that binds a loopback address serves plain HTTP.
-                    String scheme = ip.isLoopbackAddress() ? "http://" : "https://";
-                    found.put(Address.of(new InetSocketAddress(ip, door.getPort())), scheme + RelayUrl.format(door));
+                    found.put(Address.of(new InetSocketAddress(ip, door.getPort())), urlOf(ip, RelayUrl.format(door)));
                 }
             } catch (UnknownHostException e) {
                 failure = e;

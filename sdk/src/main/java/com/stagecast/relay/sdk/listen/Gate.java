@@ -133,17 +133,15 @@ final class Gate {
         return sequencer.isReady(nowNs);
     }
 
-    /** The next frame to play, after a last look at the clock. Null if it has been fenced or has grown too old. */
+    /** The next frame to play, which is counted as played. Null if it has been fenced or has grown too old. */
     @Nullable
     Frame next(long nowNs) {
         Frame frame = sequencer.poll(nowNs);
         if (frame == null) {
             return null;
-        } else if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
-            late++;
+        } else if (!isInTime(frame, nowNs)) {
+            late += frame.isTooOld(nowNs + HAND_OVER_NS) ? 1 : 0; // or else its speaker's turn is over
             return null;
-        } else if (frame.hasExpired(nowNs + HAND_OVER_NS)) {
-            return null; // its speaker's turn is over
         }
         if (last != null && last.grant() == frame.grant() && !frame.startsTake()) {
             long skipped = frame.sequence() - last.sequence() - 1;
@@ -157,6 +155,18 @@ final class Gate {
         lastPlayedNs = nowNs;
         played++;
         return frame;
+    }
+
+    /** Whether a frame may be handed to the application now. */
+    static boolean isInTime(Frame frame, long nowNs) {
+        return !frame.isTooOld(nowNs + HAND_OVER_NS) && !frame.hasExpired(nowNs + HAND_OVER_NS);
+    }
+
+    /** The frame that {@link #next} gave was out of time before it could be handed over. */
+    void onNotPlayed() {
+        played--;
+        late++;
+        lost++;
     }
 
     /** The capture times of waiting frames mean nothing after the clock has stood still. */

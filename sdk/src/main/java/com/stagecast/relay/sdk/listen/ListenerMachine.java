@@ -19,6 +19,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class ListenerMachine implements Machine {
 
     private final Env env;
     private final ListenerEvents events;
+    private final Executor aside;
     private final SleepWatch sleepWatch;
     private final Gate gate;
     private final Lines lines;
@@ -51,6 +53,8 @@ public final class ListenerMachine implements Machine {
     private @Nullable Seating seating;
     private SpeakerState speakerTold = SpeakerState.UNKNOWN;
     private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
+    private boolean handedOver;
+    private boolean sleptInHandOver;
     private int switches;
     private long silentSinceNs;
     private long moveUntilNs;
@@ -59,7 +63,14 @@ public final class ListenerMachine implements Machine {
 
     /** Throws {@link IllegalArgumentException}, with the cause, if the token is no JWT for a room or is too long. */
     public ListenerMachine(Env env, Relay relay, String token, ListenerOptions options, ListenerEvents events) {
+        this(env, relay, token, options, events, Runnable::run);
+    }
+
+    /** The same, for a host that runs each event through {@code aside}, at once and on the machine's thread. */
+    public ListenerMachine(
+            Env env, Relay relay, String token, ListenerOptions options, ListenerEvents events, Executor aside) {
         this.env = env;
+        this.aside = aside;
         this.events = events;
         sleepWatch = new SleepWatch(env);
         gate = new Gate(env);
@@ -196,22 +207,42 @@ public final class ListenerMachine implements Machine {
         while (gate.hasNext(sinceNs) && state != ListenerState.ENDED && !hasSlept()) {
             Frame frame = gate.next(env.nowNs());
             if (frame != null) {
-                events.onFrame(frame);
+                aside.execute(() -> handOver(frame));
+                if (!handedOver) {
+                    gate.onNotPlayed();
+                }
+                if (sleptInHandOver) {
+                    onSleep();
+                }
             }
+        }
+    }
+
+    /** Whatever can wait for a lock, for memory or for a class comes before this last look at the clock, or after the event. */
+    private void handOver(Frame frame) {
+        sleptInHandOver = sleepWatch.mayHaveSlept();
+        handedOver = !sleptInHandOver && Gate.isInTime(frame, env.nowNs());
+        if (handedOver) {
+            events.onFrame(frame);
         }
     }
 
     private void tellOfSpeaker() {
         if (speakerTold != gate.gaps.speaker() && state != ListenerState.ENDED) {
             speakerTold = gate.gaps.speaker();
-            events.onSpeaker(speakerTold);
+            aside.execute(() -> events.onSpeaker(speakerTold));
         }
     }
 
     private boolean hasSlept() {
-        if (!sleepWatch.mayHaveSlept()) {
-            return false;
+        boolean slept = sleepWatch.mayHaveSlept();
+        if (slept) {
+            onSleep();
         }
+        return slept;
+    }
+
+    private void onSleep() {
         gate.onSleep();
         lines.onSleep(env.nowNs());
         Line dialled = search.line();
@@ -219,7 +250,6 @@ public final class ListenerMachine implements Machine {
             dialled.clock.forget(env.nowNs());
         }
         dueNs = 0;
-        return true;
     }
 
     private void onSealed(Line line, Reader in) {
@@ -347,8 +377,9 @@ public final class ListenerMachine implements Machine {
         lines.sit(line, nowNs);
         failover.reset();
         switches += seating == null ? 0 : 1;
-        seating = new Seating(line.server(), line.cell(), generation);
-        events.onSeated(seating);
+        Seating taken = new Seating(line.server(), line.cell(), generation);
+        seating = taken;
+        aside.execute(() -> events.onSeated(taken));
     }
 
     private long tend(long nowNs) {
@@ -507,8 +538,7 @@ public final class ListenerMachine implements Machine {
         if (isFinal && (state != ListenerState.LISTENING || silentSinceNs != 0)) {
             end(why);
         } else if (state == ListenerState.JOINING || state == ListenerState.RECONNECTING) {
-            cause = why;
-            events.onState(state, why);
+            tell(state, why);
         }
     }
 
@@ -521,9 +551,13 @@ public final class ListenerMachine implements Machine {
 
     private void show(ListenerState newState, Cause why) {
         if (state != newState && state != ListenerState.ENDED) {
-            state = newState;
-            cause = why;
-            events.onState(state, cause);
+            tell(newState, why);
         }
+    }
+
+    private void tell(ListenerState newState, Cause why) {
+        state = newState;
+        cause = why;
+        aside.execute(() -> events.onState(newState, why));
     }
 }

@@ -21,18 +21,27 @@ import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs one client's machine on a daemon thread, with a UDP socket of its own and a {@link Fallback} for it. */
 public final class ClientLoop<M extends Machine> implements Env {
     private static final int DATAGRAMS_PER_TICK = 256;
+
+    /** A turn ends once the application's events have had this long, so that they cannot keep pings and tasks waiting. */
+    private static final long EVENTS_PER_TICK_NS = 20 * Timing.MS;
+
+    /** An event may be waiting for the very thread that closes its client. Android gives an app's main thread 5 s. */
+    private static final long LONGEST_CLOSE_MS = 3000;
+
     private static final long ORIGIN_NS = System.nanoTime() - 1000 * Timing.SECOND;
 
     private final SecureRandom random = new SecureRandom();
     private final Counters counters = new Counters();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final Object turn = new Object();
+    private final Lock turn = new ReentrantLock();
     private final Selector selector;
     private final DatagramChannel channel;
     private final Fallback fallback;
@@ -40,20 +49,29 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final M machine;
     private final Thread thread;
     private volatile boolean stopped;
+    private long eventsNs; // in this turn
+
+    /** Every client has one, and none waits for another. */
+    private static final class ClientThread extends Thread {
+        ClientThread(Runnable work, String name) {
+            super(work, name);
+        }
+    }
 
     /**
      * Builds the machine on the caller's thread, so that bad arguments are thrown there, and starts it.
      *
      * @param onFailure the last call on a thread that is dying, whose application would otherwise wait for ever
      */
-    public ClientLoop(String name, Relay relay, Function<Env, M> build, Consumer<M> onFailure) throws IOException {
+    public ClientLoop(String name, Relay relay, Function<ClientLoop<M>, M> build, Consumer<M> onFailure)
+            throws IOException {
         fallback = new Fallback(relay, counters, this::wake);
         lookups = new Lookups(relay, this::wake);
         machine = build.apply(this);
         selector = Selector.open();
         channel = DatagramChannel.open();
         channel.bind(null).configureBlocking(false).register(selector, SelectionKey.OP_READ);
-        thread = new Thread(() -> run(onFailure), name);
+        thread = new ClientThread(() -> run(onFailure), name);
         thread.setDaemon(true);
         thread.start();
     }
@@ -63,22 +81,37 @@ public final class ClientLoop<M extends Machine> implements Env {
         return machine;
     }
 
-    /** Calls the machine from any thread, between its turns, and also after the loop has ended. */
+    /** Calls the machine from any thread, between its turns or during an {@link #aside}, and also after the end. */
     public <T> T ask(Function<M, T> question) {
-        synchronized (turn) {
+        turn.lock();
+        try {
             return question.apply(machine);
+        } finally {
+            turn.unlock();
         }
     }
 
-    /** Runs a last task and ends the thread. From any other thread, it waits for that. */
+    /** For the machine, to run one of the application's events. No other thread has to wait for that to end. */
+    public void aside(Runnable event) {
+        long begunNs = nowNs();
+        turn.unlock();
+        try {
+            event.run();
+        } finally {
+            turn.lock();
+            eventsNs += nowNs() - begunNs;
+        }
+    }
+
+    /** Runs a last task and ends the thread. From any thread but a client's, it waits for that. */
     public void stopAfter(Runnable last) {
         post(() -> {
             stopped = true;
             last.run();
         });
-        if (!Thread.currentThread().equals(thread)) {
+        if (!(Thread.currentThread() instanceof ClientThread)) {
             try {
-                thread.join();
+                thread.join(LONGEST_CLOSE_MS);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
@@ -142,15 +175,11 @@ public final class ClientLoop<M extends Machine> implements Env {
     private void run(Consumer<M> onFailure) {
         try (selector;
                 channel) {
+            turn.lock();
             try {
                 serve();
             } finally {
-                if (!stopped) {
-                    stopped = true;
-                    synchronized (turn) {
-                        onFailure.accept(machine);
-                    }
-                }
+                finish(onFailure);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("the client's socket failed", e);
@@ -159,32 +188,59 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
     }
 
+    private void finish(Consumer<M> onFailure) {
+        try {
+            if (!stopped) {
+                stopped = true;
+                onFailure.accept(machine);
+            }
+        } finally {
+            turn.unlock();
+        }
+    }
+
     private void serve() throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
         Reader reader = new Reader(buffer.array());
         while (!stopped) {
-            long waitNs = Math.min(ask(Machine::onTick), nowNs() + Timing.SECOND) - nowNs();
-            selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
-            selector.selectedKeys().clear();
-            synchronized (turn) {
-                SocketAddress from;
-                for (int i = 0; i < DATAGRAMS_PER_TICK && (from = channel.receive(buffer)) != null; i++) {
-                    machine.onDatagram(
-                            Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
-                    ((Buffer) buffer).clear(); // the overload that Android 8 has
-                    fallback.onUdpAnswered();
-                }
-                serveFallback();
-                for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-                    task.run();
-                }
+            await(machine.onTick());
+            eventsNs = 0;
+            SocketAddress from;
+            for (int i = 0; mayRead(i) && (from = channel.receive(buffer)) != null; i++) {
+                machine.onDatagram(
+                        Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
+                ((Buffer) buffer).clear(); // the overload that Android 8 has
+                fallback.onUdpAnswered();
+            }
+            serveFallback();
+            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                task.run();
             }
         }
     }
 
+    private void await(long dueNs) throws IOException {
+        long waitNs = Math.min(dueNs, nowNs() + Timing.SECOND) - nowNs();
+        turn.unlock();
+        try {
+            if (fallback.hasArrivals()) {
+                selector.selectNow();
+            } else {
+                selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
+            }
+            selector.selectedKeys().clear();
+        } finally {
+            turn.lock();
+        }
+    }
+
+    private boolean mayRead(int readSoFar) {
+        return readSoFar == 0 || (readSoFar < DATAGRAMS_PER_TICK && eventsNs < EVENTS_PER_TICK_NS);
+    }
+
     private void serveFallback() {
         Fallback.Arrival next;
-        for (int i = 0; i < DATAGRAMS_PER_TICK && (next = fallback.receive(nowNs())) != null; i++) {
+        for (int i = 0; mayRead(i) && (next = fallback.receive(nowNs())) != null; i++) {
             machine.onDatagram(next.peer(), new Reader(next.datagram()));
         }
         fallback.closeSilent(nowNs());

@@ -33,6 +33,7 @@ final class Fallback {
     private static final int QUEUED_DATAGRAMS = 256;
 
     private final Relay relay;
+    private final Gateways gateways;
     private final Counters counters;
     private final Runnable wake;
     private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
@@ -69,23 +70,26 @@ final class Fallback {
     /** {@code wake} is called from other threads. */
     Fallback(Relay relay, Counters counters, Runnable wake) {
         this.relay = relay;
+        gateways = new Gateways(relay);
         this.counters = counters;
         this.wake = wake;
     }
 
-    /** Returns false if the datagram should go by UDP. */
+    /** Returns false if the datagram should go by UDP, as it does too until its tunnel is open: that may never be. */
     boolean send(Address to, byte[] bytes, int length, long nowNs) {
         unansweredSinceNs = Math.min(unansweredSinceNs, nowNs);
         if (bytes[0] == Datagram.LOCATE) {
             question = Arrays.copyOf(bytes, length);
+            gateways.onDoor(to);
         }
         if (!isInUse(nowNs)) {
             return false;
         }
-        if (!tunnelTo(to, nowNs).send(Arrays.copyOf(bytes, length))) {
+        Tunnel tunnel = tunnelTo(to, nowNs);
+        if (!tunnel.send(Arrays.copyOf(bytes, length))) {
             counters.dropped("tunnel_full").increment();
         }
-        return true;
+        return tunnel.isOpen();
     }
 
     /** A question for a door that is to go by UDP now, to find out whether that works again. */
@@ -95,12 +99,16 @@ final class Fallback {
             return null;
         }
         tryUdpAtNs = nowNs + TRY_UDP_EVERY_NS;
-        return new Arrival(inTurn(relay.gateways(), trialTurn++), question);
+        return new Arrival(inTurn(gateways.inUse(), trialTurn++), question);
     }
 
     /** Tunnels stay open until they fall silent, since a server sends through one until it learns the new address. */
     void onUdpAnswered() {
         unansweredSinceNs = Long.MAX_VALUE;
+    }
+
+    boolean hasArrivals() {
+        return !arrivals.isEmpty();
     }
 
     @Nullable
@@ -122,6 +130,7 @@ final class Fallback {
                 route.tunnel.close();
                 each.remove();
             }
+            gateways.onTunnel(route.to, route.gateway, route.tunnel);
         }
         counters.get("tunnels").set(routes.size());
         counters.dropped("tunnel_overflow").set(overflowed.get());
@@ -149,7 +158,7 @@ final class Fallback {
     }
 
     private void startMove(long nowNs) {
-        Map<Address, String> unused = new LinkedHashMap<>(relay.gateways());
+        Map<Address, String> unused = gateways.inUse();
         Route crowded = null;
         for (Route route : routes.values()) {
             boolean counts = route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway);
@@ -178,8 +187,9 @@ final class Fallback {
         if (route == null || (route.tunnel.isClosed() && nowNs - route.openedNs > REOPEN_AFTER_NS)) {
             if (route != null) {
                 reportDistrust(route.tunnel);
+                gateways.onTunnel(to, route.gateway, route.tunnel);
             }
-            Map<Address, String> urls = relay.gateways();
+            Map<Address, String> urls = gateways.inUse();
             // Doors take turns, so that a dead one is passed over.
             route = open(to, urls.containsKey(to) ? to : inTurn(urls, tunnelTurn++), urls, nowNs);
             routes.put(to, route);
@@ -191,7 +201,7 @@ final class Fallback {
         String target =
                 to.equals(gateway) ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
         Tunnel tunnel = new Tunnel(
-                Relay.isStandIn(gateway) ? null : gateway.toSocketAddress(),
+                gateways.socketOf(gateway),
                 Objects.requireNonNull(urls.get(gateway)),
                 "/v1/tunnel/" + target,
                 bytes -> onArrival(to, bytes));

@@ -25,7 +25,7 @@ final class Tunnel {
     private final Dialler dialler = new Dialler();
     private volatile @Nullable IOException distrust;
     private volatile boolean open;
-    private volatile boolean moved;
+    private volatile @Nullable String movedTo;
     private volatile boolean closed;
 
     /** A gateway's URL gives the name that its certificate must have, which other gateways may share. Without an address, that name is looked up. */
@@ -43,7 +43,22 @@ final class Tunnel {
 
     /** Whether the gateway that it was given has agreed to carry it, and has not passed it on to another. */
     boolean isOpenAtItsGateway() {
-        return open && !moved && !closed;
+        return isOpen() && movedTo == null;
+    }
+
+    boolean isOpen() {
+        return open && !closed;
+    }
+
+    /** Whether the gateway that it was given has answered, even if the tunnel has closed since. */
+    boolean wasAnswered() {
+        return open || movedTo != null;
+    }
+
+    /** The URL of the node to which the gateway has passed it on, if it has. */
+    @Nullable
+    String movedTo() {
+        return movedTo;
     }
 
     boolean isClosed() {
@@ -101,7 +116,7 @@ final class Tunnel {
         if (!mayMove) {
             throw new IOException("the tunnel has no gateway");
         }
-        moved = true;
+        movedTo = elsewhere;
         return open(null, elsewhere, false);
     }
 

@@ -90,6 +90,37 @@ class FallbackTest {
         }
     }
 
+    @Test
+    void datagramsGoByUdpTooWhileNoTunnelOpens() throws Exception {
+        try (Door dead = new Door(false)) {
+            Fallback fallback = new Fallback(relayAt(dead), new Counters(), () -> {});
+
+            for (int turn = 0; turn < 200; turn++) {
+                nowNs += 20 * Timing.MS;
+                assertThat(fallback.send(BROKERS.get(0), new byte[] {Datagram.SEALED}, 1, nowNs))
+                        .isFalse();
+            }
+            fallback.close();
+        }
+    }
+
+    @Test
+    void tunnelsGoThroughALearnedDoorOnceThoseOfTheUrlAreDown() throws Exception {
+        try (Door dead = new Door(false);
+                Door learned = new Door(true)) {
+            Fallback fallback = new Fallback(relayAt(dead), new Counters(), () -> {});
+            fallback.send(learned.address, new byte[] {Datagram.LOCATE}, 1, nowNs);
+
+            speakUntil(fallback, () -> learned.tunnels.get() == 2);
+            fallback.close();
+        }
+    }
+
+    private static Relay relayAt(Door door) {
+        Trust trust = new Trust(SigningKey.generate(new Random(1)).publicKey());
+        return new Relay(List.of(door.address), trust, Map.of(door.address, door.url));
+    }
+
     private void speakUntil(Fallback fallback, BooleanSupplier done) throws InterruptedException {
         boolean isDone = false;
         for (int turn = 0; turn < 2000 && !isDone; turn++) {

@@ -1,0 +1,126 @@
+package com.stagecast.relay.sdk.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.sdk.Relay;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientLoopTest {
+    private static final Relay RELAY = new Relay(
+            List.of(Address.ipv4(0x7f000001, 1)),
+            new Trust(SigningKey.generate(new Random(1)).publicKey()));
+
+    /** Each datagram is an event that takes a frame's time. */
+    private static final class PacedReader implements Machine {
+        final ClientLoop<?> loop;
+        int read;
+        int sinceTick;
+        int mostBetweenTicks;
+
+        PacedReader(ClientLoop<?> loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public void onDatagram(Address from, Reader datagram) {
+            loop.aside(() -> new CompletableFuture<>()
+                    .completeOnTimeout(null, 21, TimeUnit.MILLISECONDS)
+                    .join());
+            read++;
+            mostBetweenTicks = Math.max(mostBetweenTicks, ++sinceTick);
+        }
+
+        @Override
+        public long onTick() {
+            sinceTick = 0;
+            return Long.MAX_VALUE;
+        }
+    }
+
+    @Test
+    void anEventThatClosesAnotherClientDoesNotWaitForIt() throws Exception {
+        ClientLoop<PacedReader> one = start();
+        ClientLoop<PacedReader> other = start();
+        CompletableFuture<Thread> closer = new CompletableFuture<>();
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        inEvent(other, unused -> closed.join());
+
+        inEvent(one, thread -> {
+            closer.complete(thread);
+            other.stopAfter(() -> {});
+            closed.complete(null);
+        });
+
+        while (!closed.isDone()) {
+            assertThat(closer.join().getStackTrace())
+                    .noneMatch(call -> call.getClassName().equals("java.lang.Thread")
+                            && call.getMethodName().equals("join"));
+        }
+        one.stopAfter(() -> {});
+    }
+
+    @Test
+    void anEventThatWaitsForTheApplicationHoldsUpNeitherItsQuestionsNorItsCloseForGood() throws Exception {
+        ClientLoop<PacedReader> loop = start();
+        CompletableFuture<Thread> running = new CompletableFuture<>();
+        CompletableFuture<Void> applicationsLock = new CompletableFuture<>();
+        inEvent(loop, thread -> {
+            running.complete(thread);
+            applicationsLock.join();
+        });
+        Thread thread = running.join();
+
+        assertThat(loop.<Integer>ask(machine -> machine.read)).isZero();
+        loop.stopAfter(() -> {});
+
+        applicationsLock.complete(null);
+        thread.join();
+    }
+
+    @Test
+    void slowEventsLeaveTimeForPingsThoughTheSocketNeverRunsEmpty() throws Exception {
+        ClientLoop<PacedReader> loop = start();
+        try (DatagramSocket server = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            Address address = Address.of((InetSocketAddress) server.getLocalSocketAddress());
+            loop.post(() -> loop.send(address, new byte[] {Datagram.SEALED}, 1));
+            DatagramPacket packet = new DatagramPacket(new byte[1], 1);
+            server.receive(packet);
+
+            for (int i = 0; i < 20; i++) {
+                server.send(packet);
+            }
+            while (loop.ask(machine -> machine.read) < 20) {
+                Thread.sleep(10);
+            }
+        }
+        loop.stopAfter(() -> {});
+
+        assertThat(loop.<Integer>ask(machine -> machine.mostBetweenTicks)).isOne();
+    }
+
+    private static void inEvent(ClientLoop<?> loop, Consumer<Thread> event) {
+        loop.post(() -> loop.aside(() -> event.accept(Thread.currentThread())));
+    }
+
+    private static ClientLoop<PacedReader> start() throws IOException {
+        return new ClientLoop<>("client", RELAY, PacedReader::new, unused -> {});
+    }
+}
