@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.core.NodeContext;
@@ -78,6 +79,15 @@ final class Proposer {
         return submitAtNs;
     }
 
+    /** Who votes in the registry is no part of its state, so the leader says it in the command. */
+    private Command withGroup(Command command) {
+        return command instanceof Command.Call call
+                        && call.write() instanceof Write.RemoveNode(String name)
+                        && log.fellows().lacks(name)
+                ? new Command.Dismiss(call)
+                : command;
+    }
+
     private void submit() {
         List<Command> batch = new ArrayList<>();
         if (catalog.version() == 0) {
@@ -91,13 +101,18 @@ final class Proposer {
         entriesInFlight++;
         context.env().counters().get("registry_log_entries_total").increment();
         Rations.Batch admitted = rations.admit(batch);
-        log.submit(Command.toLogEntry(admitted.commands()), _ -> {
-            rations.settle(admitted);
-            entriesInFlight--;
-            batch.forEach(inFlight::remove);
-            if (entriesInFlight == 0 && waiting.isEmpty() && context.env().nowNs() < announceUntilNs) {
-                log.submit(Command.toLogEntry(List.of()), _ -> {});
-            }
-        });
+        log.submit(
+                Command.toLogEntry(
+                        admitted.commands().stream().map(this::withGroup).toList()),
+                _ -> {
+                    rations.settle(admitted);
+                    entriesInFlight--;
+                    batch.forEach(inFlight::remove);
+                    if (entriesInFlight == 0
+                            && waiting.isEmpty()
+                            && context.env().nowNs() < announceUntilNs) {
+                        log.submit(Command.toLogEntry(List.of()), _ -> {});
+                    }
+                });
     }
 }

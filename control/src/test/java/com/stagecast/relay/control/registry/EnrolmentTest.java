@@ -10,6 +10,7 @@ import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Link;
@@ -27,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +124,20 @@ class EnrolmentTest {
         assertThat(registries.get("core-1").catalog().version()).isZero();
     }
 
+    @Test
+    void aRegistryOfOneRemovesTheMemberThatItHasReplacedAndNoOther() {
+        start(file(1), file(1, 2));
+        world.runFor(5 * SECOND);
+
+        for (String name : List.of("core-1", "core-2")) {
+            group.get("core-1").env.post(() -> registries.get("core-1").call("", new Write.RemoveNode(name), _ -> {}));
+            world.runFor(10 * SECOND);
+            assertThat(listed()).contains("core-1");
+        }
+
+        assertThat(listed()).containsExactly("core-1");
+    }
+
     private void start(List<Node> file, List<Node> backup) {
         byte[] seed = Command.toLogEntry(List.of(new Command.Seed(FirstCatalog.of(backup))));
         for (Node node : file.stream().filter(each -> each.has(Role.REGISTRY)).toList()) {
@@ -198,6 +215,25 @@ class EnrolmentTest {
         @Override
         public boolean isLeader() {
             return name.equals(leader);
+        }
+
+        @Override
+        public Fellows fellows() {
+            return new Fellows() {
+                @Override
+                public boolean lacks(String node) {
+                    return !group.containsKey(node);
+                }
+
+                @Override
+                public void answerWith(Supplier<byte[]> report) {}
+
+                @Override
+                public void poll(BiConsumer<String, byte[]> onReport) {}
+
+                @Override
+                public void handOver(List<String> heirs) {}
+            };
         }
 
         @Override

@@ -49,9 +49,11 @@ final class ClusterRules {
         }
     }
 
-    void removeNode(String name) {
+    void removeNode(String name, boolean outOfGroup) {
         Node node = requireNode(name);
-        requireRemovable(node);
+        if (!outOfGroup || catalog.nodes(Role.REGISTRY).size() == 1) {
+            requireRemovable(node);
+        }
         Cell cell = catalog.cell(node.cell());
         if (cell != null && cell.voter(node.lane()).equals(name)) {
             requireVoteMayGo(node.lane());
@@ -96,7 +98,7 @@ final class ClusterRules {
                     atMs);
         }
         publishVoters(new Cell(name, 0, cell.drainByMs(), "", ""));
-        nodes.forEach(node -> removeNode(node.name()));
+        nodes.forEach(node -> removeNode(node.name(), false));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.CELL, name));
     }
 

@@ -89,6 +89,9 @@ public sealed interface Command {
     /** The records that a restore replaced had this removal, in the room of this name. */
     record CarryOver(String room, RemovedParticipant removed) implements Command {}
 
+    /** A call that removes a node which the registry's own group no longer lists, however few members that leaves. */
+    record Dismiss(Call call) implements Command {}
+
     static byte[] toLogEntry(List<Command> commands) {
         return new Writer().u8(FORMAT).list(commands, Command::write).toBytes();
     }
@@ -138,6 +141,7 @@ public sealed interface Command {
                 Entry.write(out.u8(41).text(room), removed);
             case TurnPage(String webhook, long event, int nextEvents) ->
                 out.u8(60).text(webhook).varint(event).varint(nextEvents);
+            case Dismiss(Call call) -> write(out.u8(42), call);
             case Delivered(String webhook, long event) ->
                 out.u8(9).text(webhook).varint(event);
         }
@@ -164,6 +168,7 @@ public sealed interface Command {
             }
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
+            case 42 -> new Dismiss(readInnerCall(in));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
@@ -174,7 +179,7 @@ public sealed interface Command {
 
     private static Call readInnerCall(Reader in) {
         if (in.u8() != 2) {
-            throw new MalformedException("only a call can be announced or refused");
+            throw new MalformedException("only a call can be inside a command");
         }
         return readCall(in);
     }

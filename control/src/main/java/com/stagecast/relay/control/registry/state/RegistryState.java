@@ -242,10 +242,11 @@ public final class RegistryState implements ReplicatedState {
     private void apply(Command command) {
         switch (command) {
             case Command.Mark(long nonce) -> observer.onMark(nonce);
-            case Command.Call call -> answer(call, false);
+            case Command.Call call -> answer(call, call);
             case Command.Refuse(Command.Call call, Problem problem, String message) ->
                 observer.onResult(call.nonce(), recentWrites.once(call, () -> new Result.Refused(problem, message)));
-            case Command.Announce(Command.Call call) -> answer(call, true);
+            case Command.Announce(Command.Call call) -> answer(call, command);
+            case Command.Dismiss(Command.Call call) -> answer(call, command);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver) -> rooms.renew(fence, leaver);
             case Command.Found(long atMs) -> {
@@ -276,8 +277,8 @@ public final class RegistryState implements ReplicatedState {
         }
     }
 
-    private void answer(Command.Call call, boolean announced) {
-        observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call, announced)));
+    private void answer(Command.Call call, Command form) {
+        observer.onResult(call.nonce(), recentWrites.once(call, () -> resultOf(call, form)));
         if (call.write().withdraws()) {
             lastWithdrawal = catalog.version();
         }
@@ -296,7 +297,7 @@ public final class RegistryState implements ReplicatedState {
         }
     }
 
-    private Result resultOf(Command.Call call, boolean announced) {
+    private Result resultOf(Command.Call call, Command form) {
         long atMs = call.atMs();
         try {
             return switch (call.write()) {
@@ -304,13 +305,14 @@ public final class RegistryState implements ReplicatedState {
                 case Write.EndRoom w -> new Result.RoomIs(speakers.onEnded(rooms.end(w, atMs)));
                 case Write.AssignCells w -> new Result.RoomIs(rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
-                    new Result.RoomIs(rooms.setFloor(w.room(), w.speaker(), w.expectedGrant(), announced, atMs));
+                    new Result.RoomIs(rooms.setFloor(
+                            w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));
                 case Write.RevokeFloor w ->
                     new Result.RoomIs(rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
                 case Write.RemoveParticipant w ->
                     new Result.RoomIs(rooms.removeParticipant(w.room(), w.participant(), atMs));
                 case Write.PutNode w -> change(() -> cluster.putNode(w.node()));
-                case Write.RemoveNode w -> change(() -> cluster.removeNode(w.name()));
+                case Write.RemoveNode w -> change(() -> cluster.removeNode(w.name(), form instanceof Command.Dismiss));
                 case Write.PutCell w -> change(() -> cluster.putCell(w.name(), w.weight()));
                 case Write.RemoveCell w -> change(() -> cluster.removeCell(w.name(), atMs));
                 case Write.Drain w -> change(() -> cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
