@@ -92,6 +92,7 @@ final class Engine implements AutoCloseable {
     Engine(
             Setup setup,
             Gate gate,
+            boolean standsBy,
             GrpcTlsConfig tls,
             DataDirectory directory,
             Replica replica,
@@ -144,7 +145,7 @@ final class Engine implements AutoCloseable {
                 .setGroup(RaftGroup.valueOf(setup.group().id(), peers(firstMembers())))
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.of(setup, directory))
+                .setProperties(RatisSettings.of(setup, directory, standsBy))
                 .setParameters(parameters)
                 .build();
         division = server.getDivision(setup.group().id());

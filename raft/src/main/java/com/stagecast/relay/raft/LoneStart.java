@@ -27,6 +27,8 @@ final class LoneStart {
 
     enum Verdict {
         GO_ON,
+        /** Another has an order, which the first entry of an election would overtake. It is to answer, and not to stand. */
+        STAND_BY,
         /** Its records are set aside, and it is to start again from nothing. */
         OUTGROWN
     }
@@ -64,7 +66,7 @@ final class LoneStart {
             throw new IOException("its log lists no other member, and may be old. Start " + String.join(", ", silent)
                     + ", or take out of the cluster file what was never a member");
         }
-        return Verdict.GO_ON;
+        return answers.stream().anyMatch(other -> other.history().pending() != null) ? Verdict.STAND_BY : Verdict.GO_ON;
     }
 
     /** A log of a later history is left to {@link Turnover}. */

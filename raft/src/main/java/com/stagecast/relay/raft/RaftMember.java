@@ -150,8 +150,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     }
 
     /**
-     * Returns when this member is closed, when it has left a history that is replaced, or when the keys have changed, which no
-     * connection that is open may outlive.
+     * Returns when this member is closed, when it has left a history that is replaced, when the order that it stood by for is
+     * gone, or when the keys have changed, which no connection that is open may outlive.
      */
     private Memory live(Replica state, Memory memory) throws IOException, InterruptedException {
         KeySet keysInForce = keys.current();
@@ -159,17 +159,20 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             Repair.Contents disk = repair(directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
-            if (!gate.isCaughtUp() && LoneStart.check(setup, directory, disk, tls) == LoneStart.Verdict.OUTGROWN) {
+            LoneStart.Verdict verdict =
+                    gate.isCaughtUp() ? LoneStart.Verdict.GO_ON : LoneStart.check(setup, directory, disk, tls);
+            if (verdict == LoneStart.Verdict.OUTGROWN) {
                 return Memory.NONE;
             }
+            boolean standsBy = verdict == LoneStart.Verdict.STAND_BY;
             requireFreePort();
-            try (Engine engine =
-                    new Engine(setup, gate, tls, directory, state, proposals, consultations, () -> backup(state))) {
+            try (Engine engine = new Engine(
+                    setup, gate, standsBy, tls, directory, state, proposals, consultations, () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {
                     new Upkeep(setup, engine, state, directory)
-                            .run(() -> keys.current().equals(keysInForce));
+                            .run(() -> keys.current().equals(keysInForce) && !(standsBy && gate.hasFloor()));
                 }
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
                     throw new IOException(engine.fault.join());

@@ -19,11 +19,17 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    static RaftProperties of(Setup setup, DataDirectory directory) {
+    static RaftProperties of(Setup setup, DataDirectory directory, boolean standsBy) {
         RaftProperties settings = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(settings, List.of(directory.ratis().toFile()));
         network(settings, setup);
         elections(settings);
+        if (standsBy) {
+            // Nothing else keeps a member that is alone from electing itself. These 24 days are the most that Ratis
+            // takes.
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, ms(Integer.MAX_VALUE - 1));
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, ms(Integer.MAX_VALUE));
+        }
         log(settings, setup.tuning().segmentBytes());
         return settings;
     }

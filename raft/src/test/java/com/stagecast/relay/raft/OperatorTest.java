@@ -16,6 +16,7 @@ import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -216,6 +217,7 @@ class OperatorTest {
     void aRestoreWaitsForEveryMemberAndSaysSo() throws IOException {
         try (TestGroup group = new TestGroup(root, 3).startAll();
                 GroupAdmin admin = group.admin()) {
+            group.write("first");
             Archive backup = admin.backup();
             group.write("regretted");
             group.settledLines();
@@ -232,10 +234,82 @@ class OperatorTest {
         }
     }
 
+    /** The order is held up for longer than the old member would need to elect itself. It may also be taken back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOnlyMemberWaitsForARestoreThatWasOrderedOnANewOne(boolean takenBack) throws IOException {
+        try (TestGroup group = new TestGroup(root, 1).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.write("kept");
+            Archive backup = admin.backup();
+            group.write("after");
+            group.stopAll();
+            group.seeds.addAll(List.of(TestGroup.newMember("new1"), TestGroup.newMember("new2")));
+            Reseed.restore(group.disk("new1"), TestMember.GROUP, backup);
+            TestMember holder = group.start("new1");
+            holder.cutFrom = "new2"::equals;
+            group.start("new2");
+            group.start("m0");
+            TestGroup.await("all to answer", () -> group.status().size() == 3);
+            assertThat(group.electsSoon()).isFalse();
+
+            if (takenBack) {
+                group.stop("new1");
+                Files.delete(group.disk("new1").resolve("order"));
+                group.start("new1");
+                assertThat(group.write("later").lines()).contains("after").doesNotContain(Ledger.RECOVERED);
+            } else {
+                holder.cutFrom = _ -> false;
+                assertThat(group.settledLines()).contains("kept").doesNotContain("after");
+            }
+        }
+    }
+
+    @Test
+    void aRestoreOnANewMemberReplacesNothingThatTheOnlyOneWroteSince() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.write("first");
+            Reseed.restore(group.disk("new1"), TestMember.GROUP, admin.backup());
+            group.stopAll();
+            group.startAll().write("acknowledged");
+            group.stopAll();
+            group.seeds.addAll(List.of(TestGroup.newMember("new1"), TestGroup.newMember("new2")));
+            group.names().reversed().forEach(group::start);
+
+            assertThat(group.write("later").lines()).contains("acknowledged").doesNotContain(Ledger.RECOVERED);
+            assertThat(group.get("new1").counter("log_orders_withdrawn_total")).isOne();
+        }
+    }
+
+    @Test
+    @KnownIssue("what the restore was to replace")
+    void aLargerGroupWaitsForARestoreThatWasOrderedOnANewMember() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll();
+                GroupAdmin admin = group.admin()) {
+            group.write("kept");
+            Archive backup = admin.backup();
+            group.write("regretted");
+            group.stopAll();
+            List<String> old = group.names();
+            group.seeds.add(TestGroup.newMember("new"));
+            Reseed.restore(group.disk("new"), TestMember.GROUP, backup);
+            old.forEach(group::start);
+            TestGroup.await("them to answer", () -> group.status().size() == 3);
+            var _ = group.electsSoon();
+            group.start("new");
+
+            assertThat(group.write("later").lines())
+                    .as("what the restore was to replace")
+                    .doesNotContain("regretted");
+        }
+    }
+
     @Test
     void ofTwoRestoresOnDifferentMembersTheLaterCounts() throws IOException {
         try (TestGroup group = new TestGroup(root, 3).startAll();
                 GroupAdmin admin = group.admin()) {
+            group.write("first");
             Archive wrong = admin.backup();
             group.write("kept");
             Archive right = admin.backup();

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.keys.Newcomers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +83,9 @@ public final class ClusterCommand {
             throws IOException {
         ClusterFile file = api.dir().read();
         for (var config : names.stream().map(file::node).toList()) {
+            if (api.dirIssuesKeys()) {
+                Newcomers.noteReturn(api.dir().keys(config.name()));
+            }
             api.run(new Write.PutNode(config.node()));
         }
     }
@@ -114,6 +118,9 @@ public final class ClusterCommand {
     @Command(name = "remove-cell", description = "Remove a cell and its nodes. Drain it first.")
     void removeCell(@Mixin Api api, @Parameters(paramLabel = "CELL") String cell) throws IOException {
         api.run(new Write.RemoveCell(cell));
+        if (api.dirIssuesKeys()) {
+            api.dir().noteRemovalOf(cell);
+        }
     }
 
     @Command(

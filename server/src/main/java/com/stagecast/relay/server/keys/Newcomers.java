@@ -7,8 +7,9 @@ import com.stagecast.relay.raft.net.Group;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -20,16 +21,19 @@ public final class Newcomers {
 
     /** For a cluster that has been issued keys before, just before these nodes are issued theirs. */
     public static void mark(List<Node> nodes, Path keysFolder) throws IOException {
-        List<Certificate> issued = issuedIn(keysFolder);
+        for (Node node : nodes) {
+            noteReturn(new NodeKeys(keysFolder.resolve(node.name())));
+        }
+        Map<NodeKeys, Certificate> issued = issuedIn(keysFolder);
         for (Node node : nodes) {
             for (Role role : List.of(Role.REGISTRY, Role.DIRECTORY)) {
                 Group group = Group.of(node, role);
-                List<String> former = issued.stream()
+                List<String> former = issued.values().stream()
                         .filter(each -> group.admits(each.roles(), each.cell()))
                         .map(Certificate::node)
                         .toList();
                 boolean existed = role == Role.REGISTRY
-                        || issued.stream().anyMatch(each -> each.cell().equals(node.cell()));
+                        || inCell(node.cell(), issued).stream().anyMatch(keys -> !Files.exists(keys.removedFile()));
                 if (node.has(role) && existed && !former.contains(node.name())) {
                     new NodeKeys(keysFolder.resolve(node.name())).markNewcomer(role);
                 }
@@ -37,11 +41,33 @@ public final class Newcomers {
         }
     }
 
-    private static List<Certificate> issuedIn(Path keysFolder) throws IOException {
-        List<Certificate> issued = new ArrayList<>();
+    /**
+     * Once the registry has removed a cell, whose directory is then over, so that a later cell of its name may found one. That
+     * its nodes have left the cluster file would not show it, since they may still be at work.
+     */
+    public static void noteRemoval(String cell, Path keysFolder) throws IOException {
+        for (NodeKeys keys : inCell(cell, issuedIn(keysFolder))) {
+            SafeFiles.writePublic(keys.removedFile(), "");
+        }
+    }
+
+    /** A node that is in use again may bring its old cell's records with it. */
+    public static void noteReturn(NodeKeys keys) throws IOException {
+        Files.deleteIfExists(keys.removedFile());
+    }
+
+    private static List<NodeKeys> inCell(String cell, Map<NodeKeys, Certificate> issued) {
+        return issued.entrySet().stream()
+                .filter(each -> each.getValue().cell().equals(cell))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Map<NodeKeys, Certificate> issuedIn(Path keysFolder) throws IOException {
+        Map<NodeKeys, Certificate> issued = new HashMap<>();
         try (Stream<Path> folders = Files.list(Files.createDirectories(keysFolder))) {
-            for (Path folder : folders.toList()) {
-                new NodeKeys(folder).issued().ifPresent(issued::add);
+            for (NodeKeys keys : folders.map(NodeKeys::new).toList()) {
+                keys.issued().ifPresent(certificate -> issued.put(keys, certificate));
             }
         }
         return issued;

@@ -55,6 +55,11 @@ public record NodeKeys(Path folder) {
                 newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
     }
 
+    /** Present from when the node's cell is removed from the cluster, until the node is issued keys or added again. */
+    Path removedFile() {
+        return folder.resolve("removed");
+    }
+
     /** The certificate that was last issued here, unless there is none or it is damaged. */
     Optional<Certificate> issued() throws IOException {
         try {

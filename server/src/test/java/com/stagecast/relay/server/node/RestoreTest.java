@@ -125,6 +125,37 @@ class RestoreTest {
         }
     }
 
+    @Test
+    void aCellThatWasRemovedIsFoundedAgainByNewNodes() throws Exception {
+        issueWithCellOf("old");
+        dir.noteRemovalOf("west");
+        issueWithCellOf("new");
+        assertThat(dir.keys("new").newcomerIn()).isEmpty();
+
+        issueWithCellOf("next");
+        assertThat(dir.keys("next").newcomerIn()).containsExactly(Role.DIRECTORY);
+    }
+
+    @Test
+    void aCellThatWasRemovedAndCameBackOnItsOldNodesIsNotFoundedAgain() throws Exception {
+        issueWithCellOf("old");
+        dir.noteRemovalOf("west");
+        issueWithCellOf("old");
+        issueWithCellOf("new");
+
+        assertThat(dir.keys("new").newcomerIn()).containsExactly(Role.DIRECTORY);
+    }
+
+    private void issueWithCellOf(String node) throws IOException {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(FreePorts.forNodes(4), 10)
+                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
+                .add("broker", host, "", Lane.B, false, List.of(Role.BROKER))
+                .add(node + "-b", host, "west", Lane.B, false, List.of(Role.BRIDGE))
+                .add(node, host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+    }
+
     private Archive backUp(Node member) throws IOException {
         Keyring keys = new Keyring(dir.keys(member.name()).read(member));
         try (GroupAdmin admin = new GroupAdmin(keys.identity(), REGISTRY, REGISTRY.membersAmong(List.of(member)))) {
