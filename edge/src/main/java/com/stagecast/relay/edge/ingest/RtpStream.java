@@ -101,7 +101,9 @@ final class RtpStream {
     private static boolean isTwin(RtpPacket packet, long count, Aired aired) {
         long aheadUs = Opus.microsecondsOf(packet.header().timestamp() - (int) Opus.ticksOf(aired.mediaUs()));
         long ahead = count - aired.count();
-        return Math.abs(aheadUs) <= TWINS_APART_US
+        // Its timestamps have run on while nothing was aired.
+        return aheadUs >= -TWINS_APART_US
+                && aheadUs <= TWINS_APART_US + aired.stillNs() / 1000
                 && Long.signum(aheadUs) == Long.signum(ahead)
                 && Math.abs(ahead) * SHORTEST_PACKET_US <= Math.abs(aheadUs);
     }

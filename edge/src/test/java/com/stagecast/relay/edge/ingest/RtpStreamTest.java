@@ -40,6 +40,16 @@ class RtpStreamTest {
     }
 
     @Test
+    void aTwinThatLostTheLastPacketBeforeAPauseKeepsItsCounts() {
+        send(0, 9, i -> 20L * i);
+        RtpHeader afterPause = new RtpHeader(false, false, 111, 10, 90 * 960, 7);
+
+        stream.offer(new RtpPacket(afterPause, new byte[0], 1800 * MS), aired(9, 1500));
+
+        assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
+    }
+
+    @Test
     void aSourceThatBeginsBehindTheBrokersIsCountedAboveThemFromItsFirstPacket() {
         for (int i = 0; i < 10; i++) {
             stream.offer(packet(i, 20L * i), aired(20_000, 200));
