@@ -12,5 +12,5 @@
 
 **Test.** That test, unchanged. It now passes under 20 seeds of 20.
 
-Two of its neighbours in `NearCapacityTest` were wrong, and were replaced. One required exactly one ping of one listener, and so failed when there was none; it now allows each of fifty at most one.
-The other required a step of the load controller at a fixed moment, as its precondition; it now waits for that step.
+A neighbour in `NearCapacityTest` was wrong, and was replaced. It required exactly one ping of one listener, and so failed when there was none. It now allows each of a hundred at most one once
+the standbys play, and only a few to ping before that.

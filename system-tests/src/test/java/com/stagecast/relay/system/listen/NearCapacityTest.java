@@ -12,6 +12,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,8 +146,6 @@ class NearCapacityTest {
         Show show = new Show(Scale.of(1, 2, 100), 1);
         show.seat(100, 20);
         SimProcess server = show.serverOf(show.phones.getFirst()).process();
-        server.pause();
-        show.run(100); // until the standbys play, and the server's silence is past doubt
         List<Address> pinged = new ArrayList<>();
         show.loses = (from, to, _) -> {
             if (show.byAddress.containsKey(from) && to.equals(server.address())) {
@@ -155,6 +154,10 @@ class NearCapacityTest {
             return false;
         };
 
+        server.pause();
+        show.run(100); // until the standbys play, and the server's silence is past doubt
+        assertThat(Set.copyOf(pinged)).as("those whose routine ping fell due").hasSizeLessThan(15);
+        pinged.clear();
         show.run(560);
 
         assertThat(pinged).isNotEmpty().doesNotHaveDuplicates();
@@ -220,7 +223,6 @@ class NearCapacityTest {
         Counter frames = server.process().counters().get("frames_per_datagram");
         core.audioCostNs = COST_NS * 3 / 2;
         show.run(2000);
-        show.world.runUntil(() -> frames.value() == 4, 5 * Timing.SECOND);
         assertThat(frames.value()).isEqualTo(4);
         for (int hiccups = 0; hiccups < 20 && frames.value() == 4; hiccups++) {
             core.work(8 * Timing.MS);

@@ -212,7 +212,7 @@ class EdgesTest {
             await(() -> dropped.call() > 50 && heard.size() > before + 50);
             assertThat(deliveries.value() - ofOtherTests)
                     .as("frames that wait for it")
-                    .isLessThan(40);
+                    .isLessThan(35);
         }
     }
 
