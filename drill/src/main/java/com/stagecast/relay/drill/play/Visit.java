@@ -200,7 +200,8 @@ final class Visit implements ListenerEvents {
         if (seating != null) {
             // With no feed anywhere, a listener keeps its seat while other cells refuse it.
             boolean hasServer = phone != null && phone.app.hasServer().getAsBoolean();
-            if (!troubled && !evicted && (outage != Cause.NO_FEED || ended || !hasServer)) {
+            boolean unfed = outage == Cause.NO_FEED || outage == Cause.TOO_LATE;
+            if (!troubled && !evicted && (!unfed || ended || !hasServer)) {
                 evicted = true;
                 tally.moved(ear.who(), nowNs, true);
             }

@@ -47,6 +47,6 @@ final class SendQueue {
     }
 
     private Track.Spare spare() {
-        return pace.isBusy() ? Track.Spare.NOTHING : pace.isTight() ? Track.Spare.BYTES : Track.Spare.DATAGRAMS;
+        return pace.isBusyForEdges() ? Track.Spare.NOTHING : pace.isTight() ? Track.Spare.BYTES : Track.Spare.DATAGRAMS;
     }
 }

@@ -123,7 +123,7 @@ final class Admission {
         }
         pace.share.onStandby();
         Pass pass = shown.pass();
-        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objection(pass);
+        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
         objection = objection != null ? objection : seats.renewals.objection(shown);
         if (objection != null) {
             refuse(applicant, objection);

@@ -13,6 +13,9 @@ import com.stagecast.relay.protocol.wire.Timing;
  *
  * <p>Its signal is how long audio waits, in this server or in the network that its listeners share. The step rises with
  * the wait and falls when the load would fit a step lower. Admission and the patience that the server asks for follow.
+ *
+ * <p>Only native listeners report the network's queue. Where they are too few to speak for all, what is shed for it is
+ * <i>confined</i> to them: an edge's listeners keep every frame, and newcomers are let in.
  */
 public final class Pace {
     /** Reached on load alone, before anything waits. */
@@ -77,6 +80,9 @@ public final class Pace {
     private long raisedNs;
     private long calmSinceNs;
     private long overrunNs = Long.MIN_VALUE / 2;
+    private long allOverrunNs = Long.MIN_VALUE / 2;
+    private long behindNs = Long.MIN_VALUE / 2;
+    private boolean confined;
     private long fullUntilNs;
     private long nowNs;
 
@@ -126,6 +132,15 @@ public final class Pace {
     /** Whether listeners should do without repairs. */
     public boolean isBusy() {
         return sheds() || isCongested() || isLate(lagNs());
+    }
+
+    /** The same for an edge's listeners. */
+    public boolean isBusyForEdges() {
+        return confined ? isLate(lagNs()) : isBusy();
+    }
+
+    boolean isConfined() {
+        return confined;
     }
 
     /** Whether the network is full, which explains a listener's doubts and has no room for a second stream. */
@@ -198,12 +213,20 @@ public final class Pace {
         if (nowNs == raisedNs || nowNs - roundNs >= ROUND_NS) {
             endRound(queueNs);
         }
-        if (sheds() || (step == MOST_FRAMES && isCongested()) || hasNoRoomFor(growth)) {
+        boolean isLastResort = sheds() || (step == MOST_FRAMES && isCongested());
+        if ((isLastResort && !confined) || hasNoRoomFor(growth)) {
             // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
             // A calm network may only mean that a neighbour has shed for both.
             long longestNs = wasCongested() ? NETWORK_MEMORY_NS : MEMORY_NS;
             fullUntilNs = Math.min(nowNs + longestNs, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
         }
+    }
+
+    /** Call it after each {@link #adapt}, with how long audio is known to wait for most of all who are seated. */
+    void onQueueOfAll(long queueNs) {
+        allOverrunNs = queueNs > USUAL_QUEUE_NS ? nowNs : allOverrunNs;
+        boolean concernsAll = nowNs - allOverrunNs < NETWORK_MEMORY_NS || nowNs - behindNs < MEMORY_NS;
+        confined = !concernsAll && (wasCongested() || (confined && sheds()));
     }
 
     /** Call it before each {@link #adapt}. A listener shows in the load some three rounds after it was seated. */
@@ -226,6 +249,7 @@ public final class Pace {
             // Loss alone sheds nothing: it may be this server's own fault, or that of every phone.
             boolean queued = queueExcessNs > 0 && queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS;
             boolean behind = waitExcessNs > 0 && load > FULL_LOAD && audioLoad > EASY_LOAD;
+            behindNs = behind ? nowNs : behindNs;
             return Math.min(LAST_STEP, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
         } else if (queueExcessNs > 0) {
             return MOST_FRAMES; // the network's queue is reported late, and has grown meanwhile

@@ -58,6 +58,7 @@ final class RemoteSeat extends Seat {
     private boolean inDoubt;
     private byte repeats;
     private byte reportSerial;
+    private byte keyTurn; // of its newest ticket
 
     /** When the hello came, and what a repeat of it is told. */
     private record Greeting(long helloNs, Reply answer) {}
@@ -67,6 +68,7 @@ final class RemoteSeat extends Seat {
         this.server = server;
         this.session = session;
         greeting = new Greeting(helloNs, new Reply.Pending());
+        keyTurn = server.seats.renewals.keyTurn();
         tagHigh = server.env.random().nextLong();
         tagLow = server.env.random().nextLong();
     }
@@ -142,7 +144,7 @@ final class RemoteSeat extends Seat {
                     coverEndNs = 0;
                     place(nowNs);
                 }
-                case Request.Renew _ -> seats().renewals.renew(this, renewed -> server.send(session, renewed));
+                case Request.Renew _ -> renew();
                 case Request.Show show -> seats().renewals.onShown(this, show.ticket());
                 case Request.Proof _, Request.Leave _ -> {}
             }
@@ -183,7 +185,7 @@ final class RemoteSeat extends Seat {
         } else if (state() == State.STANDING_BY) {
             place(nowNs);
         } else {
-            drawnForPanel |= server.panel.draws(seats().count(State.SEATED));
+            drawnForPanel |= server.panel.draws(seats().reporters());
             Node standby = server.standbys.replace(claim(), nowNs);
             Reply.Advice advice = standby == null ? null : advice(standby, "");
             // A listener cannot tell that its standby has restarted, so nothing else would make up for a lost word.
@@ -238,11 +240,23 @@ final class RemoteSeat extends Seat {
         } else if (plays()) { // its own server cannot replace a spare that it has used
             advice = new Reply.Advice(null, introduce(server.standbys.spare(audience.room, behind, "")));
         }
+        Panel.Report strain =
+                new Panel.Report(session.peer(), ping.strainMs(), ping.askedNs(), nowNs, server.onTimeNs(nowNs));
         boolean onPanel = state() == State.SEATED
-                && server.panel.onReport(
-                        this, drawnForPanel, ping.strainMs(), nowNs - ping.askedNs(), server.onTimeNs(nowNs));
+                && !participant.equals(CanaryState.PARTICIPANT) // it is inside the network that the others share
+                && server.panel.onReport(this, drawnForPanel, strain);
         drawnForPanel = false;
         server.send(session, new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
+        if (keyTurn != seats().renewals.keyTurn()) {
+            renew();
+        }
+    }
+
+    private void renew() {
+        seats().renewals.renew(this, renewed -> {
+            keyTurn = seats().renewals.keyTurn();
+            server.send(session, renewed);
+        });
     }
 
     /** A request that a stalled link has held back is followed by its server's audio, which was held back too. So are those behind it. */

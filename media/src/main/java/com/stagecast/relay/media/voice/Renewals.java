@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ final class Renewals {
     private final Env env;
     private final NodeContext context;
     private final CellClock clock;
+    private byte[] cellKey;
+    private byte keyTurn;
 
     /** What a ticket holds, and when it was issued, on this server's monotonic clock. */
     record Shown(Pass pass, long renewedNs) {}
@@ -36,6 +39,7 @@ final class Renewals {
     Renewals(NodeContext context, Mesh mesh, Audiences audiences) {
         env = context.env();
         this.context = context;
+        cellKey = context.cellKey();
         clock = new CellClock(env, mesh);
         receipts = new Receipts(context, mesh.feed(), clock);
         replacements = new Replacements(env, mesh, audiences);
@@ -44,6 +48,15 @@ final class Renewals {
     void step(long nowNs) {
         clock.step(nowNs);
         replacements.step(nowNs);
+        if (!Arrays.equals(cellKey, context.cellKey())) {
+            cellKey = context.cellKey();
+            keyTurn++;
+        }
+    }
+
+    /** Changes with the key that seals tickets. The old one may be retired long before a ticket is due for renewal. */
+    byte keyTurn() {
+        return keyTurn;
     }
 
     Reply.Joined acknowledge(Pass pass, Receipt receipt) {

@@ -48,6 +48,17 @@ final class Rules {
         return drainByMs() != 0 ? Reason.DRAINING : null;
     }
 
+    /** The same for a listener of this cell. It needs a standby until it has found a seat in another, which may take long. */
+    @Nullable
+    Reason objectionToStandby(Pass pass, long wallMs) {
+        Reason objection = objection(pass);
+        if (objection != Reason.WRONG_SERVER && objection != Reason.DRAINING) {
+            return objection;
+        }
+        boolean mayStay = self().drainByMs() == 0 && (cellDrainByMs() == 0 || wallMs < cellDrainByMs());
+        return mayStay ? null : objection;
+    }
+
     boolean isRemoved(Pass pass) {
         return catalog.isRemoved(pass.room(), pass.participant(), pass.issuedAtMs());
     }

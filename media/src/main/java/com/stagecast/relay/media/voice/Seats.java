@@ -43,6 +43,7 @@ final class Seats {
     private final Set<Seat> bidders = new LinkedHashSet<>(); // acknowledged, and not yet taken up
     private final int[] counts = new int[Seat.State.CLOSED.ordinal()];
     private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
+    private int reporters;
     private int leftInRound;
     private int stepsLeft;
     private int roundsToCheckRemovals;
@@ -61,6 +62,11 @@ final class Seats {
 
     int count(Seat.State state) {
         return counts[state.ordinal()];
+    }
+
+    /** How many of the seated can tell the {@link Panel} of their queue. An edge's listeners cannot. */
+    int reporters() {
+        return reporters;
     }
 
     Standbys standbys() {
@@ -262,15 +268,16 @@ final class Seats {
 
     private void setState(Seat seat, Seat.State state) {
         if (seat.state() != Seat.State.CLOSED) {
-            add(seat.state(), -weight(seat));
+            add(seat, seat.state(), -weight(seat));
         }
         if (state != Seat.State.CLOSED) {
-            add(state, weight(seat));
+            add(seat, state, weight(seat));
         }
         seat.setState(state);
     }
 
-    private void add(Seat.State state, int change) {
+    private void add(Seat seat, Seat.State state, int change) {
+        reporters += state == Seat.State.SEATED && seat instanceof RemoteSeat ? change : 0;
         counts[state.ordinal()] += change;
         byState[state.ordinal()].add(change);
     }

@@ -18,16 +18,16 @@ public final class ThreadPace {
 
     /** Frames are bundled by this many, of which the last {@link #kept} are sent. */
     public int cycle() {
-        return pace.cycle();
+        return pace.isConfined() ? pace.framesPerDatagram() : pace.cycle();
     }
 
     public int kept() {
-        return pace.kept();
+        return pace.isConfined() ? pace.framesPerDatagram() : pace.kept();
     }
 
     /** Whether listeners should do without a second stream. */
     public boolean isBusy() {
-        return pace.isBusy();
+        return pace.isBusyForEdges();
     }
 
     /** A thread had audio to send for this share of the last moments, and some of it waited this long. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
     private final Pace pace = new Pace(new Counters(), new VoiceOptions(1));
     private long nowNs = Timing.SECOND;
+    private boolean concernsAll = true;
 
     @Test
     void theBacklogOfOneStallRaisesNoBundle() {
@@ -44,10 +45,31 @@ class PaceTest {
         assertThat(pace.isFull()).isFalse();
     }
 
+    @Test
+    void aQueueOfTheFewWhoCanReportThinsNoOtherAudioAndShutsNoDoor() {
+        ThreadPace edge = new ThreadPace(pace);
+        concernsAll = false;
+        queue(8000, 200);
+        assertThat(pace.sheds()).isTrue();
+
+        for (int step = 0; step < 1000; step++) {
+            assertThat(edge.kept()).isEqualTo(edge.cycle());
+            assertThat(edge.isBusy()).isFalse();
+            assertThat(pace.isFull()).isFalse();
+            queue(20, 0);
+        }
+
+        concernsAll = true;
+        queue(2000, 200);
+        assertThat(edge.kept()).isLessThan(edge.cycle());
+        assertThat(pace.isFull()).isTrue();
+    }
+
     private void queue(int forMs, int queueMs) {
         for (int ms = 0; ms < forMs; ms += 20) {
             nowNs += 20 * Timing.MS;
             pace.adapt(0.1, queueMs * Timing.MS, 1, nowNs);
+            pace.onQueueOfAll(concernsAll ? queueMs * Timing.MS : 0);
         }
     }
 

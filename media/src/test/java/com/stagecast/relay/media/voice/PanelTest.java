@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class PanelTest {
     private final Panel panel = new Panel(new Random(1));
+    private long askedNs;
 
     @Test
     void aQueueCountsOnlyIfTwoThirdsShareIt() {
@@ -32,10 +34,10 @@ class PanelTest {
         report(100, 200, 300);
         assertThat(panel.sharedNs()).isZero();
 
-        assertThat(panel.onReport(100, true, 300, 0, 0)).isTrue();
-        assertThat(panel.onReport(0, false, 0, 0, 0))
-                .as("the longest-serving member")
-                .isFalse();
+        assertThat(panel.onReport(100, true, at(100, 300))).isTrue();
+        assertThat(IntStream.range(0, 24).filter(listener -> !panel.onReport(listener, false, at(listener, 0))))
+                .as("the members who made way")
+                .hasSize(1);
     }
 
     @Test
@@ -59,12 +61,69 @@ class PanelTest {
         assertThat(panel.sharedNs()).isEqualTo(30 * Timing.MS);
     }
 
+    @Test
+    void aCrowdBehindOneLinkDoesNotSpeakForListenersElsewhere() {
+        IntStream.range(0, 20).forEach(listener -> panel.onReport(listener, false, at(0, 300)));
+        assertThat(panel.sharedNs()).as("with nobody else").isEqualTo(300 * Timing.MS);
+
+        assertThat(panel.sharedNs(20, 21)).as("with a browser").isZero();
+
+        report(20, 21, 0);
+        assertThat(panel.sharedNs()).isZero();
+    }
+
+    @Test
+    void listenersWhoCannotReportAreNotKnownToWait() {
+        report(0, 24, 300);
+        assertThat(panel.sharedNs(200, 300)).isEqualTo(300 * Timing.MS);
+        assertThat(panel.sharedNs(200, 310)).isZero();
+
+        report(0, 4, 0);
+        assertThat(panel.sharedNs(200, 240)).isEqualTo(300 * Timing.MS);
+        assertThat(panel.sharedNs(200, 260)).isZero();
+    }
+
+    @Test
+    void thoseWhoTakeEachOthersPlacesCannotStayOnThePanel() {
+        report(0, 16, 300);
+        report(100, 108, 0);
+        for (int draw = 0; draw < 24; draw++) {
+            for (int plotter = 0; plotter < 16; plotter++) {
+                panel.remove(plotter);
+                report(plotter, plotter + 1, 300);
+            }
+            panel.onReport(200 + draw, true, at(200 + draw, 0));
+        }
+        assertThat(panel.sharedNs()).isZero();
+    }
+
+    @Test
+    void aClockThatDoesNotCountNanosecondsShowsNoQueue() {
+        reportAll(new Panel.Report(host(0), 0, 0, 0, Timing.SECOND));
+
+        reportAll(new Panel.Report(host(0), 30, 3_000_000, 3 * Timing.SECOND, Timing.SECOND));
+
+        assertThat(panel.sharedNs()).isEqualTo(30 * Timing.MS);
+    }
+
     private void reportAll(int ms, long transitMs, long onTimeMs) {
-        IntStream.range(0, 24)
-                .forEach(listener -> panel.onReport(listener, false, ms, transitMs * Timing.MS, onTimeMs * Timing.MS));
+        askedNs += 100 * Timing.MS;
+        reportAll(new Panel.Report(host(0), ms, askedNs, askedNs + transitMs * Timing.MS, onTimeMs * Timing.MS));
+    }
+
+    private void reportAll(Panel.Report report) {
+        IntStream.range(0, 24).forEach(listener -> panel.onReport(listener, false, report));
+    }
+
+    private static Panel.Report at(int host, int ms) {
+        return new Panel.Report(host(host), ms, 0, 0, 0);
+    }
+
+    private static Address host(int number) {
+        return Address.ipv4(0x0a000000 + number, 5000);
     }
 
     private void report(int from, int to, int ms) {
-        IntStream.range(from, to).forEach(listener -> panel.onReport(listener, false, ms, 0, 0));
+        IntStream.range(from, to).forEach(listener -> panel.onReport(listener, false, at(listener, ms)));
     }
 }

@@ -31,7 +31,9 @@ public enum Cause {
     /** The relay speaks another version of the protocol: the older of the two needs an upgrade. */
     WRONG_VERSION,
     /** The listener's thread died of an {@link Error} or a broken socket, which its uncaught exception handler is given. */
-    FAILED;
+    FAILED,
+    /** Audio arrives, but too old to be played: the link is too slow. */
+    TOO_LATE;
 
     static Cause of(Reason reason) {
         return switch (reason) {

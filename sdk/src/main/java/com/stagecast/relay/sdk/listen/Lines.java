@@ -24,6 +24,9 @@ final class Lines {
     /** A member of the server's panel reports a change of this much at once. */
     private static final int NEWS_MS = 25;
 
+    /** After a standby and a spare have refused, the next would too, and is asked for only with the usual ping. */
+    private static final int PROMPT_REFUSALS = 2;
+
     final Reports reports;
     final Backups backups = new Backups();
     private final Gate gate;
@@ -33,7 +36,9 @@ final class Lines {
     private @Nullable Address left;
     private long formerUntilNs;
     private int askedRepeats;
+    private int refusals; // by standbys, since one last had us
     private boolean onPanel;
+    private boolean ticketIgnored;
     private int reportedMs;
 
     Lines(Gate gate) {
@@ -108,7 +113,8 @@ final class Lines {
             former = null;
         } else {
             backups.drop(line);
-            if (server != null && standby() == null) {
+            refusals = line.keys() == null ? refusals + 1 : 0;
+            if (server != null && standby() == null && refusals <= PROMPT_REFUSALS) {
                 server.pingSoon();
             }
         }
@@ -120,6 +126,13 @@ final class Lines {
         Line last = server == null && standby() == null ? lapsed : null;
         lapsed = last == null ? lapsed : null;
         return last;
+    }
+
+    /** Whether a standby has left the ticket unanswered since the last call. */
+    boolean takeTicketIgnored() {
+        boolean ignored = ticketIgnored;
+        ticketIgnored = false;
+        return ignored;
     }
 
     /** Of the servers that the listener has, and the one that it left last. */
@@ -186,7 +199,9 @@ final class Lines {
     private long tendStandby(@Nullable Line line, int repeats, long nowNs) {
         if (line == null) {
             return Long.MAX_VALUE;
-        } else if (line.isPingDue(nowNs)) {
+        }
+        refusals = line.keys() == null ? refusals : 0;
+        if (line.isPingDue(nowNs)) {
             String behind = server == null ? "" : server.server();
             line.ping(new Request.Ping(nowNs, false, repeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
         }
@@ -197,6 +212,7 @@ final class Lines {
         Line newest = backups.newest();
         if (newest != null && newest.unansweredNs(nowNs) >= STANDBY_SILENT_NS + 2 * gate.jam.waitNs(nowNs)) {
             if (backups.onFailed(newest)) {
+                ticketIgnored |= newest.hasSaidHello() && newest.keys() == null;
                 line.pingSoon();
             }
             newest = null;

@@ -358,8 +358,10 @@ public final class ListenerMachine implements Machine {
         if (reason == Reason.TOKEN_EXPIRED) {
             search.credentials.renewSoon();
         }
-        boolean replaced = reason == Reason.REPLACED && !search.mayHaveJoined(nowNs);
-        if (wasServer && (replaced || reason == Reason.REMOVED || reason == Reason.ROOM_ENDED)) {
+        if (reason == Reason.ROOM_ENDED) {
+            search.onToldOfEnd();
+        }
+        if (wasServer && (reason == Reason.REPLACED || reason == Reason.REMOVED || reason == Reason.ROOM_ENDED)) {
             end(Cause.of(reason));
         }
     }
@@ -399,6 +401,9 @@ public final class ListenerMachine implements Machine {
             return nowNs;
         }
         nextNs = Math.min(nextNs, repair(nowNs));
+        if (lines.takeTicketIgnored()) {
+            search.credentials.renewSoon();
+        }
         search.credentials.tend(server, standby, nowNs);
 
         boolean hears = hears(server, nowNs) || hears(standby, nowNs);
@@ -416,9 +421,16 @@ public final class ListenerMachine implements Machine {
             search.onSound();
             show(ListenerState.LISTENING, Cause.NONE);
         } else if (state == ListenerState.LISTENING && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
-            show(ListenerState.RECONNECTING, answers(server, nowNs) ? Cause.NO_FEED : Cause.SERVER_LOST);
+            show(ListenerState.RECONNECTING, answers(server, nowNs) ? whyUnheard(server, nowNs) : Cause.SERVER_LOST);
         } else if (seating != null && isLost(server, nowNs) && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS) {
             show(ListenerState.RECONNECTING, Cause.SERVER_LOST); // before its first audio
+        } else if (server != null
+                && server.isMeasured()
+                && nowNs - silentSinceNs >= RECONNECTING_AFTER_NS + 2 * server.rttNs()) {
+            Cause why = whyUnheard(server, nowNs);
+            if (why != cause && (cause == Cause.NONE || why == Cause.TOO_LATE)) {
+                onSetback(why, false); // it has a seat, so no search may be under way that would say so
+            }
         }
         if (state == ListenerState.RECONNECTING) {
             gate.gaps.onCutOff();
@@ -523,6 +535,12 @@ public final class ListenerMachine implements Machine {
         return moving || server == null || silentNs >= SEARCH_WITHOUT_STANDBY_NS
                 ? Search.Goal.ANY_SERVER
                 : Search.Goal.NONE;
+    }
+
+    /** For a server that answers. */
+    private static Cause whyUnheard(@Nullable Line server, long nowNs) {
+        boolean sends = server != null && server.heard.isPlaying(nowNs);
+        return sends && server.heard.audioNs() > server.heard.promisedByNs() ? Cause.TOO_LATE : Cause.NO_FEED;
     }
 
     private static boolean answers(@Nullable Line line, long nowNs) {

@@ -40,9 +40,6 @@ final class Search implements Locator.Events {
     /** A room that has just been made may be news to a door. */
     private static final long UNKNOWN_ROOM_PATIENCE_NS = 3 * Timing.SECOND;
 
-    /** A join with no answer is whole or absent by then. */
-    private static final long JOIN_SETTLES_NS = 10 * Timing.SECOND;
-
     final Credentials credentials;
 
     private final Env env;
@@ -63,11 +60,13 @@ final class Search implements Locator.Events {
     private long askedNs;
     private long begunNs;
     private long offerWaitNs;
-    private long mayHaveJoinedUntilNs;
     private long unknownRoomSinceNs;
     private int failures;
     private int busyAnswersShown;
     private boolean tokenDoubted;
+    private boolean ticketDoubted;
+    private boolean showsTicket; // to the server that is being dialled
+    private boolean toldOfEnd;
 
     enum Goal {
         NONE,
@@ -99,9 +98,9 @@ final class Search implements Locator.Events {
         preferredCell = newCell;
     }
 
-    /** Whether a join of our own, and not another device's, may be what has replaced our seat. */
-    boolean mayHaveJoined(long nowNs) {
-        return nowNs < mayHaveJoinedUntilNs;
+    /** A server has said that the room has ended, which explains why the doors do not know it. */
+    void onToldOfEnd() {
+        toldOfEnd = true;
     }
 
     /** Dials a standby for the named server, with the ticket. Null without one. */
@@ -153,12 +152,12 @@ final class Search implements Locator.Events {
     void onWelcome(Line welcomed, Reply.@Nullable Joined joined) {
         line = null;
         goal = Goal.NONE;
+        ticketDoubted = false;
         failures++; // until the listener hears, which ends the search for good
         if (joined != null) {
             credentials.onJoined(joined);
             cell = welcomed.cell();
             preferredCell = "";
-            mayHaveJoinedUntilNs = 0;
             tokenDoubted = false;
         }
     }
@@ -169,11 +168,10 @@ final class Search implements Locator.Events {
     }
 
     void onRefused(Reason reason, long retryNs, long nowNs) {
-        boolean byTicket = usesTicket();
         line = null;
-        if (byTicket && (reason == Reason.REPLACED || reason == Reason.TOKEN_EXPIRED)) {
+        if (showsTicket && (reason == Reason.REPLACED || reason == Reason.TOKEN_EXPIRED)) {
             credentials.dropTicket();
-            retry(Cause.of(reason), 0, reason == Reason.REPLACED && !mayHaveJoined(nowNs));
+            retry(Cause.of(reason), 0, reason == Reason.REPLACED);
             return;
         }
         switch (reason) {
@@ -215,6 +213,8 @@ final class Search implements Locator.Events {
             candidates = List.of(); // by now the door knows better
             dialNext(0);
         } else if (line != null && nowNs >= giveUpNs(line)) {
+            // A server cannot answer a ticket that it cannot open, as after a change of the cluster's key.
+            ticketDoubted |= showsTicket && line.hasSaidHello() && !line.isHelloAnswered();
             hangUp();
             onSetback.accept(Cause.UNREACHABLE, false);
             dialNext(0);
@@ -223,9 +223,6 @@ final class Search implements Locator.Events {
         long dueNs = Math.min(askAtNs, locator.onTick());
         if (line == null) {
             return dueNs;
-        }
-        if (line.hasSaidHello() && !usesTicket()) {
-            mayHaveJoinedUntilNs = nowNs + JOIN_SETTLES_NS;
         }
         return Math.min(dueNs, Math.min(line.onTick(), giveUpNs(line)));
     }
@@ -289,10 +286,6 @@ final class Search implements Locator.Events {
         return credentials.ticket() != null;
     }
 
-    private boolean usesTicket() {
-        return hasTicket() && candidateCell.equals(cell);
-    }
-
     private void dialNext(long retryNs) {
         if (goal == Goal.NONE) {
             return;
@@ -302,7 +295,9 @@ final class Search implements Locator.Events {
             failures++;
             return;
         }
-        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(usesTicket(), ""))
+        // A ticket that is in doubt keeps its turns, since it alone works while the cell's directory is down.
+        showsTicket = hasTicket() && candidateCell.equals(cell) && (!ticketDoubted || isTicketsTurn());
+        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(showsTicket, ""))
                 .expecting(locator.answerNs());
         busyAnswersShown = 0;
         candidates = candidates.subList(1, candidates.size());
@@ -344,7 +339,7 @@ final class Search implements Locator.Events {
     }
 
     private Cause unknownRoomCause() {
-        return credentials.receipt().length > 0 ? Cause.ROOM_ENDED : Cause.NO_SUCH_ROOM;
+        return toldOfEnd ? Cause.ROOM_ENDED : Cause.NO_SUCH_ROOM;
     }
 
     private boolean isUnknownForGood(long nowNs) {

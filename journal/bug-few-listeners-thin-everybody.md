@@ -1,0 +1,22 @@
+# A few listeners' reports thinned everybody's audio
+
+**Found by** a model-run test on real processes, and by a reading of the code.
+
+**How it showed.** Twenty SDK listeners behind one bad link sat beside forty clean WebSocket listeners. The best WebSocket got 26% of the frames, and every newcomer was refused.
+
+**Cause.** Sixteen reports of the panel's 24 spoke for the whole server, whoever made them.
+
+- Browsers cannot report, and weighed nothing.
+- Listeners behind one link counted as many witnesses of the server's own network.
+- Whoever pinged first filled a vacancy for a whole term, so a group could keep its places by leaving and volunteering in turn.
+- A report's delay was read off the listener's clock, and a clock in microseconds made any slight queue look long.
+
+**Fix.** A queue counts only if two thirds of the panel's addresses share it too. Browsers count as having none: unless those who wait are two thirds of all, only native listeners
+are thinned and the door stays open. A volunteer is the first to be replaced. A clock that has all but stood still times nothing. The canary is no member.
+
+**Not done.** Ignoring the panel wherever browsers are many would leave the native listeners of a network that is really full with no relief at all.
+
+**Cost.** Where over a third of the audience are browsers, a network that is really full no longer thins them or refuses newcomers; they are left to TCP. Not measured. A queue that the native listeners
+agree on still makes everybody's bundles six frames long, which is 100 ms. A server whose whole audience is behind one link still sheds, until a listener from elsewhere is on the panel.
+
+**Tests.** `PanelTest`, and `PaceTest.aQueueOfTheFewWhoCanReportThinsNoOtherAudioAndShutsNoDoor`.
