@@ -55,7 +55,7 @@ final class Rules {
         if (objection != Reason.WRONG_SERVER && objection != Reason.DRAINING) {
             return objection;
         }
-        boolean mayStay = self().drainByMs() == 0 && (cellDrainByMs() == 0 || wallMs < cellDrainByMs());
+        boolean mayStay = self().drainByMs() == 0 && (cellDrainByMs() == 0 || wallMs < drainByMs());
         return mayStay ? null : objection;
     }
 

@@ -19,7 +19,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import java.util.Arrays;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ public final class ListenerMachine implements Machine {
 
     private final Env env;
     private final ListenerEvents events;
-    private final Executor aside;
+    private final Consumer<Runnable> aside;
     private final SleepWatch sleepWatch;
     private final Gate gate;
     private final Lines lines;
@@ -68,7 +68,12 @@ public final class ListenerMachine implements Machine {
 
     /** The same, for a host that runs each event through {@code aside}, at once and on the machine's thread. */
     public ListenerMachine(
-            Env env, Relay relay, String token, ListenerOptions options, ListenerEvents events, Executor aside) {
+            Env env,
+            Relay relay,
+            String token,
+            ListenerOptions options,
+            ListenerEvents events,
+            Consumer<Runnable> aside) {
         this.env = env;
         this.aside = aside;
         this.events = events;
@@ -207,7 +212,7 @@ public final class ListenerMachine implements Machine {
         while (gate.hasNext(sinceNs) && state != ListenerState.ENDED && !hasSlept()) {
             Frame frame = gate.next(env.nowNs());
             if (frame != null) {
-                aside.execute(() -> handOver(frame));
+                aside.accept(() -> handOver(frame));
                 if (!handedOver) {
                     gate.onNotPlayed();
                 }
@@ -230,7 +235,7 @@ public final class ListenerMachine implements Machine {
     private void tellOfSpeaker() {
         if (speakerTold != gate.gaps.speaker() && state != ListenerState.ENDED) {
             speakerTold = gate.gaps.speaker();
-            aside.execute(() -> events.onSpeaker(speakerTold));
+            aside.accept(() -> events.onSpeaker(speakerTold));
         }
     }
 
@@ -381,7 +386,7 @@ public final class ListenerMachine implements Machine {
         switches += seating == null ? 0 : 1;
         Seating taken = new Seating(line.server(), line.cell(), generation);
         seating = taken;
-        aside.execute(() -> events.onSeated(taken));
+        aside.accept(() -> events.onSeated(taken));
     }
 
     private long tend(long nowNs) {
@@ -576,6 +581,6 @@ public final class ListenerMachine implements Machine {
     private void tell(ListenerState newState, Cause why) {
         state = newState;
         cause = why;
-        aside.execute(() -> events.onState(newState, why));
+        aside.accept(() -> events.onState(newState, why));
     }
 }
