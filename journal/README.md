@@ -100,7 +100,10 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A follower acknowledged an entry that it had not synced](bug-acknowledged-before-sync.md)
 - [`BrokerSlotVacant` stayed quiet when all brokers died](bug-all-brokers-dead-no-alert.md)
 - [A restore took another cluster's backup](bug-another-clusters-backup.md)
+- [`ApiClient` dropped a base URL's path, and called a write refused that another member held](bug-api-client-path-and-token.md)
+- [A directory took assignments that its heap could not hold](bug-assignments-not-weighed.md)
 - ["Leave the floor" put somebody on air](bug-back-button-opens-microphone.md)
+- [A backup of a registry that had lost its records replaced the good one](bug-backup-of-nothing.md)
 - [A backup to a pipe replaced the pipe](bug-backup-replaces-pipe.md)
 - [Losing one broker put the backup on air](bug-broker-loss-swaps-source.md)
 - [A broker that answered the registry but reached no cell was never replaced](bug-broker-that-reaches-no-cell.md)
@@ -112,6 +115,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A browser on WebSocket stayed, silent, in a cell without a feed](bug-browser-stays-in-unfed-cell.md)
 - [A group whose disk had been full never elected a leader again](bug-candidate-on-a-full-disk.md)
 - [Removing a cell while a bridge elsewhere was down froze every floor](bug-cell-removal-freezes-the-floor.md)
+- [Reading a cluster of 10,000 nodes held a member for seconds](bug-cluster-read-stalls-registry.md)
 - [The console's dialogs could act on, or speak of, another room](bug-console-ends-the-wrong-room.md)
 - [Five wrong or missing statements in the console](bug-console-says-what-is-not-so.md)
 - [Requests that are costly to parse held up audio, and kept newcomers out](bug-costly-requests-stall-audio.md)
@@ -119,27 +123,35 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A directory's replaced leader went on answering lists](bug-deposed-directory-answers.md)
 - [The diagnosis gave causes that it could not know](bug-diagnosis-guesses.md)
 - [DTMF was taken for Opus, and padding hid Opus](bug-dtmf-heard-as-audio.md)
+- [After `records restore --empty`, room ids and grants were issued again](bug-empty-restore-reuses-ids.md)
 - [A node that was behind took a name for the ended room](bug-ended-room-by-name.md)
 - [The end of a room succeeded while its holder stayed on air](bug-ended-room-plays-on.md)
 - [A wait for audio that never ended was in no histogram](bug-endless-gap-uncounted.md)
 - [A step of `keys rotate-cluster` that failed was recorded](bug-failed-key-step-is-recorded.md)
 - [A lane with a true delay of 220 ms carries nothing (open)](bug-far-lane-carries-nothing.md)
+- [A few listeners' reports thinned everybody's audio](bug-few-listeners-thin-everybody.md)
 - [A place in another cluster's events was not told `missed`](bug-foreign-place-not-missed.md)
+- [A retry applied twice once its key was forgotten](bug-forgotten-key-applies-twice.md)
 - [A frame of no duration threw on every voice server](bug-frame-of-no-duration.md)
 - [A follower's full disk ran the leader out of memory](bug-full-disk-kills-leader.md)
+- [One old disk forked a group that had been grown from one member](bug-grown-group-forks.md)
 - [New brokers numbered the holder below the listeners' marks](bug-holder-numbered-too-low.md)
 - [A 413 had no body, and a whole URL as a target got 404](bug-http-refusals.md)
 - [Doors kept sending newcomers to a directory whose disk hung](bug-hung-directory-takes-joins.md)
 - [A leader whose disk hung in a snapshot never handed over](bug-hung-disk-stops-group.md)
+- [After a quick change of the cluster key, listeners who lost their server never came back](bug-key-change-strands-listeners.md)
 - [Key files were renamed with no sync of their folder](bug-key-files-not-synced.md)
 - [`keys issue` on a host overwrote its nodes' identities](bug-keys-issue-on-a-host.md)
 - [A broker that came during a pending grant did not carry the holder](bug-late-broker-carries-no-holder.md)
+- [A process that has stood still plays some frames late (open)](bug-late-frames-after-a-pause.md)
 - [A restored member that came back late overwrote all that was acknowledged since](bug-late-restore-overwrites.md)
 - [One late speaker made a far cell take its brokers for dead](bug-late-speaker-unfeeds-other-rooms.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](bug-leader-and-broker-lost-in-a-hand-off.md)
 - [A new leader led for ever, and took no write](bug-leader-never-ready.md)
+- [A restore of a group of one onto more members was withdrawn](bug-lone-member-withdraws-restore.md)
 - [In a cluster of one cell the vote never moved to the lane's other bridge](bug-lone-vote-never-moves.md)
 - [A speaker's long token did not fit in its hello](bug-long-speaker-token.md)
+- [A lossy machine beside a paused server can cost over 500 ms (open)](bug-lossy-machine-and-paused-server.md)
 - [Replacing the authority broke TLS](bug-new-authority-breaks-tls.md)
 - [Replacing a group's only member began a second, empty group](bug-newcomer-founds-second-group.md)
 - [The eighth `keys rotate-token` wrote a key set that no node starts with](bug-ninth-token-key.md)
@@ -148,8 +160,10 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`init` put a small cell's assignments on one disk](bug-one-disk-holds-a-directory.md)
 - [One host with no token could block a node's joins](bug-one-host-blocks-joins.md)
 - [In a cluster of one cell, losing one host froze the floor](bug-one-host-freezes-one-cell.md)
+- [One room's admin could use up the cluster's removals and open calls](bug-one-room-uses-up-the-cluster.md)
 - [An encoder was taken for the slower twin of another](bug-one-ssrc-two-encoders.md)
 - [One ticket held a seat on every server, and a standby played to somebody who was not listed](bug-one-ticket-many-seats.md)
+- [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](bug-paced-reader-loses-seat.md)
 - [A speaker's token with base64 padding got no answer, and leaked a socket](bug-padded-token-leaks-sockets.md)
 - [The room page said that no server could take a listener who was hearing](bug-page-denies-audio.md)
 - [The room page gave up a grant that then came through](bug-page-gives-up-a-grant.md)
@@ -161,14 +175,19 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A power cut that saved sectors out of order counted as damage](bug-power-cut-counts-as-damage.md)
 - [The presence recipe dropped listeners who were still there](bug-presence-drops-listeners.md)
 - [Presence lost events without saying `missed`](bug-presence-never-says-missed.md)
+- [A cell that was removed, and added again on new nodes, never got a directory](bug-readded-cell-never-starts.md)
 - [A restarted broker was ready before it carried its lane](bug-ready-before-carrying.md)
 - [A recovery rolled a running majority back](bug-recover-beside-live-majority.md)
 - [A recovery of five members with two survivors never ended](bug-recover-five-never-starts.md)
 - [A restore or a recovery erased every event](bug-recovery-erases-events.md)
+- [A refused write was applied when repeated under its key](bug-refusal-forgotten.md)
 - [A join that was refused or given up ended the participant's working session](bug-refused-join-ends-a-session.md)
 - [The registry deposed both of a room's healthy brokers](bug-registry-deposes-both-lanes.md)
+- [A refused `remove-cell` had removed half of the cell](bug-remove-cell-half-applied.md)
+- [`remove-node` took the last broker that worked](bug-remove-node-silences-all.md)
 - [A repeated webhook post could hold more events, under a new id](bug-repeated-post-changes.md)
 - [An entry that replaced a synced one was acknowledged before its own sync](bug-replaced-entry-acknowledged-early.md)
+- [After a called-off move, a listener ignored that it was replaced](bug-replaced-listener-fights-back.md)
 - [A broker or bridge that restarted with the registry down left its lane silent](bug-restart-without-the-registry.md)
 - [A cell that came back counted the listeners that it had when it died](bug-restarted-cell-counts-ghosts.md)
 - [A restore that was run as root left a member that could not start](bug-restore-as-root.md)
@@ -177,15 +196,23 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`keys retire-tokens` dropped the backend's own key](bug-retire-tokens-drops-backends-key.md)
 - [Revocations that ran at the same time overwrote each other](bug-revocations-lost.md)
 - [A role's thread ended while its process lived](bug-role-dies-and-process-lives.md)
+- [Drains went unanswered or were refused for empty rooms, and the overview missed small rooms](bug-rooms-counted-one-by-one.md)
 - [A repeated RTP registration left its first `Location` dead](bug-rtp-repeat-kills-location.md)
+- [Closing two clients from each other's events hung the app](bug-sdk-close-deadlock.md)
+- [With its URL's doors down, a short dropout stranded an SDK client](bug-sdk-stuck-on-dead-door.md)
 - [`set-members` reported success for a new address, and changed nothing](bug-set-members-ignores-address.md)
+- [A server that is short of CPU sometimes sheds more than it must (open)](bug-sheds-too-much.md)
 - [Hand-offs beside faults can still leave over 500 ms of silence (open)](bug-silence-in-random-hand-offs.md)
+- [A silent cell was taken to be empty](bug-silent-cell-taken-for-empty.md)
 - [A holder who sent nothing was reported on air](bug-silent-holder-on-air.md)
 - [`set-members` with a silent newcomer stopped a healthy group](bug-silent-newcomer-stops-group.md)
 - [A planned move took away a cell's or a room's only lane](bug-slot-move-takes-the-only-lane.md)
+- [A listener on a link that was too slow was not told why it heard nothing](bug-slow-link-gives-no-cause.md)
+- [A registry of one could never remove a member that it had replaced](bug-small-registry-keeps-old-member.md)
 - [`speak --live` sent a backlog as fresh](bug-speak-live-falls-behind.md)
 - [A speaker stayed with deposed brokers](bug-speaker-stays-with-deposed-brokers.md)
 - [`keys issue` kept a TLS certificate for a node's old address](bug-stale-tls-certificate.md)
+- [In a cell that was being left, listeners redialled a standby without a pause](bug-standby-redial-storm.md)
 - [`records status` succeeded with a member cut off](bug-status-passes-cut-off-member.md)
 - [An ordinary stop logged a bug](bug-stop-logs-a-bug.md)
 - [`stop-waiting` on a disk that was put back from an image loses writes (open)](bug-stop-waiting-on-an-image.md)
@@ -193,11 +220,13 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A token's distant dates overflowed](bug-token-dates-overflow.md)
 - [A token for another service was accepted](bug-token-for-another-service.md)
 - [A tunnelled speaker kept both lanes on one door](bug-tunnels-share-a-door.md)
+- [An RTP twin that lost a packet before a pause played the next one again](bug-twin-repeats-a-frame.md)
 - [One participant hears in two cells, and is counted twice (open)](bug-two-devices-in-two-cells.md)
 - [Two members of three wait for the third](bug-two-of-three-wait.md)
 - [Two tests of joins passed by their seeds' luck](bug-two-tests-of-luck.md)
 - [Unfinished requests with no token filled a node's memory](bug-unfinished-requests-fill-memory.md)
 - [The unit allowed fewer descriptors than the node allows connections](bug-unit-has-too-few-descriptors.md)
+- [The SDK said that a room had ended when it was merely unknown](bug-unknown-room-said-to-have-ended.md)
 - [Two `up` at once left nodes that `down` could not find](bug-up-twice-orphans-nodes.md)
 - [One odd answer stopped a webhook for good](bug-webhook-stops-for-good.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](bug-webrtc-without-standby.md)

@@ -544,8 +544,9 @@ public final class ListenerMachine implements Machine {
 
     /** For a server that answers. */
     private static Cause whyUnheard(@Nullable Line server, long nowNs) {
-        boolean sends = server != null && server.heard.isPlaying(nowNs);
-        return sends && server.heard.audioNs() > server.heard.promisedByNs() ? Cause.TOO_LATE : Cause.NO_FEED;
+        boolean sendsLate =
+                server != null && server.heard.isPlaying(nowNs) && server.heard.audioNs() > server.heard.promisedByNs();
+        return sendsLate ? Cause.TOO_LATE : Cause.NO_FEED;
     }
 
     private static boolean answers(@Nullable Line line, long nowNs) {

@@ -7,8 +7,10 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.system.hostile.Mutator;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -84,8 +86,9 @@ class HostileWebRtcTest {
         show.run(500);
         show.packets.clear();
 
+        Map<Integer, byte[]> sealed = new HashMap<>(); // the JDK's cipher refuses to seal one packet twice in a row
         for (int sequence : List.of(1, 2, 4, 3, 3, 5, 1, 5, 6)) {
-            encoder.send(encoder.packet(sequence));
+            encoder.send(sealed.computeIfAbsent(sequence, encoder::packet).clone());
             show.run(5);
         }
         show.run(500);
