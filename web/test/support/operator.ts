@@ -30,6 +30,8 @@ export async function onScreen(page: Page, selector: string, text: string | RegE
 }
 
 export async function diagnosis(page: Page, room: string, participant: string, expected: RegExp): Promise<string> {
+  // Behind a dialog that still waits for its answer, a field takes no text, and filling it does not wait.
+  await page.locator("dialog[open]").waitFor({ state: "hidden" });
   await page.getByLabel("Room", { exact: true }).fill(room);
   await page.getByLabel("Participant").fill(participant);
   await press(page, "Check");

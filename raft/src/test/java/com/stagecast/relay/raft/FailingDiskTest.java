@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -47,19 +47,25 @@ class FailingDiskTest {
                 .getFirst()
                 .resolveSibling("raft-meta.tmp")
                 .toFile();
-        AtomicBoolean first = new AtomicBoolean(true);
-        // Its first census is held up while Ratis's own timer makes it a candidate.
+        AtomicInteger exchanges = new AtomicInteger();
+        // It asks the other once before Ratis starts. Its census is then held up while Ratis's own timer makes it a
+        // candidate.
         Predicate<String> cutFrom = _ -> {
-            if (first.getAndSet(false) && inTheWay.mkdir()) {
+            if (exchanges.incrementAndGet() == 2 && inTheWay.mkdir()) {
                 LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
                 assertThat(inTheWay.delete()).isTrue();
             }
-            return true;
+            return false;
         };
-        List<Member> file = List.of(self, TestGroup.newMember("absent"));
 
-        try (TestMember member = new TestMember(self, file, disk, Setup.Tuning.STANDARD, cutFrom)) {
-            TestGroup.await("it to lead", member::leads);
+        try (TestGroup others = new TestGroup(root, 0)) {
+            others.seeds.addAll(List.of(self, TestGroup.newMember("other")));
+            others.start("other");
+            TestGroup.await("the other to answer", () -> others.status().size() == 1);
+            try (TestMember member =
+                    new TestMember(self, List.copyOf(others.seeds), disk, Setup.Tuning.STANDARD, cutFrom)) {
+                TestGroup.await("it to lead", member::leads);
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.cli.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.roster.Claim;
@@ -14,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A voice server as its directory sees it: the real roster, with joins that come from no client. */
 final class Committing implements Machine {
@@ -46,7 +49,8 @@ final class Committing implements Machine {
     public long onTick() {
         while (!waiting.isEmpty() && roster.joining() < MAX_JOINING) {
             String participant = waiting.remove();
-            roster.join(ROOM, participant, null, env.nowNs(), new Claim.Holder() {
+            AtomicReference<Claim> claim = new AtomicReference<>();
+            claim.set(roster.join(ROOM, participant, null, env.nowNs(), new Claim.Holder() {
                 @Override
                 public Receipt.Stamp stamp() {
                     return new Receipt.Stamp(0, 0);
@@ -54,6 +58,7 @@ final class Committing implements Machine {
 
                 @Override
                 public void onCommitted(Receipt receipt) {
+                    roster.takeUp(requireNonNull(claim.get())); // as a client's first ping does
                     onCommitted.run();
                 }
 
@@ -64,7 +69,7 @@ final class Committing implements Machine {
 
                 @Override
                 public void onReplaced() {}
-            });
+            }));
         }
         return Math.min(mesh.onTick(), roster.onTick());
     }
