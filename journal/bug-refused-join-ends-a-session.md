@@ -12,7 +12,21 @@ or a WebSocket message after the two that it sends unasked. Showing the join's t
 **What failed first.** A crowd that dies and rejoins at once was then sent everything twice, and `JamTest` played 39% of its frames. Holding the newcomer's audio back until its ping gave 69%. So it is the earlier native session that waits:
 it is sent a `Challenge`, and its audio resumes with any answer, from where it was. That recovers as fast as before.
 
-**Cost.** A session that outlives another join waits a round trip once, or until its next ping if its client ignores `Challenge`. A join of somebody who still has an assignment in the cell takes a second entry in a batch, off the path of its acknowledgement. That is not measured in a stampede. The older device is ended a round trip and a commit later.
+**Cost.** A session that outlives another join waits a round trip once, or until its next ping if its client ignores `Challenge`. A join of somebody who still has an assignment in the cell takes a second entry in a batch, off the path of its acknowledgement. The older device is ended a round trip and a commit later.
 The log has a new command, and a snapshot an appended part. Old entries replay as before.
+
+`bench directory` has 200,000 join, and then all join again while their old seats are still held. These are three runs each of e8a1bd69 and aaf755f9, in turns, on an idle machine of 32 cores.
+They measure all of that build's changes to the directory together. The second entry is the likely cause, since the rejoins' log entries rose from about 287 to 448.
+
+| Seconds | Before | After |
+|---|---|---|
+| First joins | 1.8 to 2.4 | 2.2 to 2.6 |
+| Rejoins | 2.0 to 3.5 | **5.9 to 6.7** |
+| Rejoins, with the leader killed | 2.4 to 2.6 | **5.7 to 6.4** |
+
+One more run, on eight cores that it shared with browsers and a build, took 46 s for the rejoins. The benchmark at first never finished them, since its joins were not taken up.
+
+In three more pairs, with f71ba787, a voice server's costs were lost in the host's noise: 4.0 to 4.3 us a delivery against 3.4 to 5.2 (`bench fanout --listeners 2000 --standbys`),
+and 439 to 620 us a first join against 446 to 589 (`bench joins`, the third of three steps at 1,250 a second).
 
 **Tests.** `GivenUpJoinTest`, `WhepReplacementTest`, `SocketReplacementTest`, and `DirectoryTest` for the state.
