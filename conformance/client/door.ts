@@ -14,7 +14,7 @@ export interface Relay {
 }
 
 export function parseRelay(url: string): Relay {
-  const [, hosts, key] = /^stagecast:\/\/([^/]+)\/([\w-]{43})$/.exec(url.trim()) ?? [];
+  const [, hosts, key] = /^stagecast:\/\/(?:[\w-]+@)?([^/]+)\/([\w-]{43})$/.exec(url.trim()) ?? [];
   if (!hosts || !key) throw new Error(`not a relay URL: ${url}`);
   const doors = hosts.split(",").map((door) => {
     const colon = door.lastIndexOf(":");

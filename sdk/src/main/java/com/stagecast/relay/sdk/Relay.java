@@ -59,7 +59,7 @@ public final class Relay {
         for (InetSocketAddress door : parsed.doors()) {
             standIns.put(Address.ipv4(0, standIns.size() + 1), "https://" + RelayUrl.format(door));
         }
-        return new Relay(parsed.doors(), resolver, new Trust(parsed.clusterKey()), new Doors(standIns));
+        return new Relay(parsed.doors(), resolver, parsed.trust(), new Doors(standIns));
     }
 
     /** Reads a relay URL, and waits for a first {@link #lookUp}. */

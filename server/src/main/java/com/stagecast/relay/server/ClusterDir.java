@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -76,8 +77,10 @@ public record ClusterDir(Path path) {
             Newcomers.mark(file.seeds(), path.resolve("keys"));
         }
         secrets.issue(file.nodes(), this::keys, renewTls);
-        SafeFiles.writePublic(
-                relayUrlFile(), new RelayUrl(doors(file), secrets.clusterKey().publicKey()) + "\n");
+        SigningKey used = secrets.clusterKey();
+        RelayUrl url =
+                new RelayUrl(doors(file), used.publicKey(), secrets.history().revokedUnder(used));
+        SafeFiles.writePublic(relayUrlFile(), url + "\n");
     }
 
     /** Tells {@link #issueKeys} that the registry has removed this cell. */

@@ -111,6 +111,7 @@ public final class KeysCommand {
         try (Closeable _ = alone(dir)) {
             change(dir, issuedHistory(dir).revoke(node));
         }
+        say("Clients refuse the old identity once they have this URL: " + dir.relayUrl());
         say(
                 "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
     }

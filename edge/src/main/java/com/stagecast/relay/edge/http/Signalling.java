@@ -14,7 +14,7 @@ import com.stagecast.relay.host.http.Request;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.protocol.wire.Reason;
 import java.net.URI;
-import java.net.URLEncoder;
+import java.security.SecureRandom;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -42,6 +42,7 @@ public final class Signalling {
     private static final String SDP_FRAGMENT = "application/trickle-ice-sdpfrag";
     private static final String ICE_FRAGMENT = "a=ice-ufrag:";
     private static final String SESSIONS = "/v1/sessions/";
+    private static final SecureRandom SALTS = new SecureRandom();
 
     private final Openers openers;
     private final Executor loop;
@@ -122,17 +123,26 @@ public final class Signalling {
 
     private CompletionStage<Response> open(
             Request request, boolean redirects, String iceFragment, BiConsumer<String, Client> opener) {
-        String token = request.bearer() != null ? request.bearer() : request.query("token");
+        String token = tokenOf(request);
         if (token == null) {
             return Refusals.of(Reason.BAD_TOKEN, 0).now();
         }
-        Call call = new Call(token, redirects && request.query("moved") == null, iceFragment, sessionsFrom(request));
+        Redirect redirect = redirects && request.query("moved") == null ? new Redirect(token, request.body()) : null;
+        Call call = new Call(redirect, iceFragment, sessionsFrom(request));
         Runnable knock = () -> doorman.admit(request.remote(), call, admitted -> opener.accept(token, admitted));
         var _ = CompletableFuture.runAsync(knock, loop).exceptionally(bug -> {
             call.response.completeExceptionally(bug);
             return null;
         });
         return call.response;
+    }
+
+    private static @Nullable String tokenOf(Request request) {
+        String sealed = request.query("sealed");
+        if (request.bearer() != null) {
+            return request.bearer();
+        }
+        return sealed == null ? request.query("token") : SealedToken.open(sealed, request.body());
     }
 
     /**
@@ -184,22 +194,25 @@ public final class Signalling {
         return type != null && type.toLowerCase(Locale.ROOT).startsWith(wanted);
     }
 
+    /** What it takes to send a player on to another node. */
+    private record Redirect(String token, byte[] offer) {}
+
     private final class Call implements Client {
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final String iceFragment;
         private final String sessions;
-        private @Nullable String tokenToRedirect;
+        private @Nullable Redirect redirect;
         private Resources.@Nullable Resource resource;
 
-        Call(String token, boolean mayRedirect, String iceFragment, String sessions) {
+        Call(@Nullable Redirect redirect, String iceFragment, String sessions) {
             this.sessions = sessions;
             this.iceFragment = iceFragment;
-            tokenToRedirect = mayRedirect ? token : null;
+            this.redirect = redirect;
         }
 
         @Override
         public void onOpened(Session session, String answer) {
-            tokenToRedirect = null;
+            redirect = null;
             resource = resources.add(session, iceFragment);
             Response created = answer.isEmpty() ? Response.empty(201) : Response.of(201, SDP, answer.getBytes(UTF_8));
             response.complete(created.withHeader("Location", sessions + resource.name()));
@@ -214,12 +227,12 @@ public final class Signalling {
 
         @Override
         public void onEnded(@Nullable Reason reason, int retryMs) {
-            String other = tokenToRedirect == null ? null : signposts.elsewhere(tokenToRedirect, reason);
+            String other = redirect == null ? null : signposts.elsewhere(redirect.token(), reason);
             if (resource != null) {
                 resource.onEnded(reason, retryMs);
-            } else if (other != null) {
-                // A browser drops its Authorization header when it is sent to another origin.
-                String url = other + "/v1/whep?moved&token=" + URLEncoder.encode(tokenToRedirect, UTF_8);
+            } else if (redirect != null && other != null) {
+                String url =
+                        other + "/v1/whep?moved&sealed=" + SealedToken.seal(redirect.token(), redirect.offer(), SALTS);
                 response.complete(Response.empty(307).withHeader("Location", url));
             } else {
                 response.complete(Refusals.of(reason == null ? Reason.UNAVAILABLE : reason, retryMs));

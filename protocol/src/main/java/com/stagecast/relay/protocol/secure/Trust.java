@@ -16,7 +16,8 @@ public final class Trust {
 
     private record Terms(List<byte[]> clusterKeys, List<byte[]> revokedKeys, Set<ByteBuffer> checked) {
         boolean allow(Certificate certificate) {
-            return revokedKeys.stream().noneMatch(key -> Arrays.equals(key, certificate.publicKey()))
+            return revokedKeys.stream()
+                            .noneMatch(key -> Arrays.equals(key, Arrays.copyOf(certificate.publicKey(), key.length)))
                     && clusterKeys.stream().anyMatch(certificate::isIssuedBy);
         }
     }
@@ -25,7 +26,7 @@ public final class Trust {
         terms = new Terms(List.of(clusterPublicKey.clone()), List.of(), ConcurrentHashMap.newKeySet());
     }
 
-    /** From now on, accepts the nodes of any of these cluster keys, but for those whose own keys are revoked. */
+    /** From now on, accepts the nodes of any of these cluster keys, but for those whose own keys begin as a revoked one. */
     public void replace(List<byte[]> clusterKeys, List<byte[]> revokedKeys) {
         terms = new Terms(List.copyOf(clusterKeys), List.copyOf(revokedKeys), ConcurrentHashMap.newKeySet());
     }

@@ -66,20 +66,24 @@ public record KeyHistory(
 
     KeySet keysOf(Node node) {
         int own = Collections.frequency(revocations, node.name());
-        List<byte[]> revoked = new ArrayList<>();
-        for (int i = 0; i < revocations.size(); i++) {
-            String name = revocations.get(i);
-            int earlier = Collections.frequency(revocations.subList(0, i), name);
-            trusted.forEach(
-                    key -> revoked.add(Provision.nodeKey(key, name, earlier).publicKey()));
-        }
         return new KeySet(
                 serial(),
                 trusted.stream().map(key -> Provision.of(key, node, own)).toList(),
                 retired.stream()
                         .map(key -> Provision.of(key, node, own).identity())
                         .toList(),
-                revoked);
+                trusted.stream().flatMap(key -> revokedUnder(key).stream()).toList());
+    }
+
+    /** The public keys that the revoked identities have under a cluster key. */
+    public List<byte[]> revokedUnder(SigningKey clusterKey) {
+        List<byte[]> revoked = new ArrayList<>();
+        for (int i = 0; i < revocations.size(); i++) {
+            String name = revocations.get(i);
+            int earlier = Collections.frequency(revocations.subList(0, i), name);
+            revoked.add(Provision.nodeKey(clusterKey, name, earlier).publicKey());
+        }
+        return revoked;
     }
 
     private KeyHistory then(String line) {

@@ -1,13 +1,14 @@
 package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.core.Build;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.server.config.NodeConfig;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,10 @@ final class Health {
     /** Counters for a thread that is not a role's. */
     Counters counters(String name) {
         return counters.computeIfAbsent(name, _ -> new Counters());
+    }
+
+    Counters keyCounters() {
+        return counters("keys");
     }
 
     Map<String, Counters> counters() {
@@ -45,14 +50,32 @@ final class Health {
         return failing(readiness);
     }
 
-    Routes routes(Node node) {
+    Routes routes(NodeConfig config) {
         return new Routes()
                 .add("GET", "/livez", request -> verdict(failing(liveness)).now())
                 .add("GET", "/readyz", request -> verdict(whyNotReady()).now())
-                .add("GET", "/metrics", request -> {
-                    measureProcess();
-                    return Metrics.render(node.name(), node.cell(), counters).now();
-                });
+                .add(
+                        "GET",
+                        "/metrics",
+                        request -> metrics(config, request.remote()).now());
+    }
+
+    /** They have no login, so they are kept from the internet unless the operator has said where to serve them. */
+    Response metrics(NodeConfig config, InetSocketAddress caller) {
+        if (config.metrics() == null && !OwnNetworks.include(caller, List.of(config.advertisedIp(), config.bind()))) {
+            return refusal();
+        }
+        measureProcess();
+        return Metrics.render(config.name(), config.node().cell(), counters);
+    }
+
+    /** It still tells the key serial, which is no secret, and which the key commands read from anywhere. */
+    private Response refusal() {
+        return Response.text(
+                403,
+                "# Metrics are for private networks. To serve them to others, set metrics_address.\n"
+                        + "stagecast_key_serial{} "
+                        + keyCounters().get("key_serial").value() + ".0\n");
     }
 
     private void measureProcess() {

@@ -83,7 +83,7 @@ public final class RunningNode implements AutoCloseable {
         }
 
         credentials = new Credentials(
-                config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.counters("keys"));
+                config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.keyCounters());
         parts.push(credentials);
         tokens = new CanaryTokens(credentials, credentials.keyring()::cellKeys);
     }
@@ -170,7 +170,7 @@ public final class RunningNode implements AutoCloseable {
         }));
         var _ = timer("versions")
                 .scheduleWithFixedDelay(new VersionWatch(() -> counters().values()), 5, 5, TimeUnit.SECONDS);
-        keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config.node()), new Counters()));
+        keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config), new Counters()));
     }
 
     /** A node without one of its threads is worse than none: it keeps its ports, and nothing restarts it. */

@@ -10,14 +10,12 @@ import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.SigningKey;
-import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -172,7 +170,6 @@ class KeyFilesTest {
     }
 
     @Test
-    @KnownIssue("a client's trust in a revoked identity")
     void aClientWithTheNewestUrlRefusesARevokedNode() throws IOException {
         Certificate stolen = dir.keys("one")
                 .read(dir.read().node("one").node())
@@ -182,9 +179,11 @@ class KeyFilesTest {
 
         dir.changeKeys(dir.keyHistory().revoke("one"));
 
-        assertThat(new Trust(RelayUrl.parse(dir.relayUrl()).clusterKey()).accepts(stolen))
+        assertThat(RelayUrl.parse(dir.relayUrl()).trust().accepts(stolen))
                 .as("a client's trust in a revoked identity")
                 .isFalse();
+        Certificate renewed = dir.keys("one").issued().orElseThrow();
+        assertThat(RelayUrl.parse(dir.relayUrl()).trust().accepts(renewed)).isTrue();
     }
 
     @Test

@@ -25,7 +25,6 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -140,7 +139,6 @@ class EdgesTest {
     }
 
     @Test
-    @KnownIssue("a redirect's URL, which proxies log")
     void aRedirectDoesNotShowTheToken() throws Exception {
         List<String> sessions = new ArrayList<>();
         String token;
@@ -160,6 +158,10 @@ class EdgesTest {
         }
 
         assertThat(location(response)).as("a redirect's URL, which proxies log").doesNotContain(token);
+        assertThat(post(location(response), null, WhepPlayer.offer(new DtlsIdentity(), 2))
+                        .statusCode())
+                .as("the answer to somebody who has only the URL")
+                .isEqualTo(401);
     }
 
     @Test
