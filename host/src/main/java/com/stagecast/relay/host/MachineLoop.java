@@ -58,6 +58,8 @@ public final class MachineLoop extends Loop implements Env {
     private Port[] extras = {};
     private Port[] fanningOut = {};
     private long gatherUntilNs;
+    private long behindSinceNs;
+    private long behindNs;
 
     private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
             throws IOException {
@@ -215,8 +217,15 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     @Override
+    public long behindNs() {
+        return behindNs;
+    }
+
+    @Override
     protected long turn() {
-        receive(main);
+        boolean readAll = receive(main);
+        behindSinceNs = readAll ? 0 : behindSinceNs == 0 ? nowNs() : behindSinceNs;
+        behindNs = readAll ? 0 : nowNs() - behindSinceNs;
         for (Port port : fanningOut) {
             receive(port);
         }
@@ -253,7 +262,8 @@ public final class MachineLoop extends Loop implements Env {
         return machine == null ? Long.MAX_VALUE : tick(machine);
     }
 
-    private void receive(Port port) {
+    /** Returns whether it emptied the socket. */
+    private boolean receive(Port port) {
         int count = Messages.CAPACITY;
         for (int batch = 0;
                 batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.machine() != null;
@@ -270,6 +280,7 @@ public final class MachineLoop extends Loop implements Env {
                 }
             }
         }
+        return count < Messages.CAPACITY;
     }
 
     @Override

@@ -40,6 +40,7 @@ public final class SimProcess implements Env {
     private long workNs;
     private long workDoneNs;
     private long datagramCostNs;
+    private long behindSinceNs;
     private double load;
     private boolean awaitsCore;
     private boolean paused;
@@ -119,6 +120,11 @@ public final class SimProcess implements Env {
         datagramCostNs = costNs;
     }
 
+    /** Takes its thread for a while, for work that a test knows to be dear. It needs a cost for datagrams too. */
+    public void spend(long costNs) {
+        core.spend(costNs);
+    }
+
     /** Gives it one worker, which takes this long over each piece of work that is offloaded. */
     public void setWorkNs(long eachNs) {
         workNs = eachNs;
@@ -180,6 +186,11 @@ public final class SimProcess implements Env {
     }
 
     @Override
+    public long behindNs() {
+        return behindSinceNs == 0 ? 0 : world.nowNs() - behindSinceNs;
+    }
+
+    @Override
     public Counters counters() {
         return counters;
     }
@@ -220,6 +231,7 @@ public final class SimProcess implements Env {
         awaitsCore = false;
         if (!paused && !dead) {
             runBacklog(INPUTS_PER_TURN);
+            behindSinceNs = backlog.isEmpty() ? 0 : behindSinceNs == 0 ? world.nowNs() : behindSinceNs;
             tick();
             if (!backlog.isEmpty()) {
                 awaitCore();

@@ -175,6 +175,11 @@ final class FaultyRole implements Env, Machine {
     }
 
     @Override
+    public long behindNs() {
+        return host.behindNs();
+    }
+
+    @Override
     public Counters counters() {
         return host.counters();
     }

@@ -102,6 +102,11 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     @Override
+    public int listeners(long room) {
+        return voiceServers.listeners(room);
+    }
+
+    @Override
     public void onFrame(long room, FrameBuffer frame) {
         Newest newest = newestByRoom.get(room);
         if (newest == null || frame.grant() < newest.grant || frame.brokerEpoch() < newest.brokerEpoch) {

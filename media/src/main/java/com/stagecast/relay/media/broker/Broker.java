@@ -53,7 +53,8 @@ public final class Broker implements Machine {
         Numbering numbering = new Numbering(context, mesh);
         bridges = new Publisher(
                 env, mesh.catalog(), numbering.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
-        speakers = new Speakers(context, mesh, lease, airtime, numbering, this::admit);
+        Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
+        speakers = new Speakers(context, mesh, lease, airtime, numbering, triage, this::admit);
         census = new CensusTaker(mesh, speakers);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);

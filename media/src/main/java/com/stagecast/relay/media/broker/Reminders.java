@@ -3,7 +3,6 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -12,11 +11,11 @@ final class Reminders {
     private static final long EVERY_NS = 200 * Timing.MS;
 
     private final Map<Connection, Long> toldNs = new LinkedHashMap<>();
-    private final Consumer<Connection> remind;
+    private final Round round;
     private long dueNs;
 
     Reminders(Consumer<Connection> remind) {
-        this.remind = remind;
+        round = new Round(remind);
     }
 
     void onNews(Connection connection, long nowNs) {
@@ -32,6 +31,7 @@ final class Reminders {
 
     void forget(Connection connection) {
         toldNs.remove(connection);
+        round.forget(connection);
     }
 
     /** Returns when to call again. */
@@ -39,8 +39,8 @@ final class Reminders {
         if (nowNs >= dueNs && !toldNs.isEmpty()) {
             dueNs = nowNs + EVERY_NS;
             toldNs.values().removeIf(sinceNs -> nowNs - sinceNs > SpeakMessage.Ping.REST_NS);
-            List.copyOf(toldNs.keySet()).forEach(remind);
+            round.start(toldNs.keySet());
         }
-        return toldNs.isEmpty() ? Long.MAX_VALUE : dueNs;
+        return Math.min(round.step(), toldNs.isEmpty() ? Long.MAX_VALUE : dueNs);
     }
 }

@@ -30,7 +30,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,12 +63,14 @@ final class Speakers implements Guests {
     private final Airtime airtime;
     private final Numbering numbering;
     private final LongTokens longTokens;
+    private final Triage triage;
     private final Gate gate;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Writer out = new Writer();
     private final FrameBuffer frame = new FrameBuffer();
     private final Reminders reminders = new Reminders(each -> inform(each, each.session.peer()));
+    private final Round news = new Round(this::inform);
     private final LongConsumer onTurn = this::inform;
     private int checking;
     private long sweepAtNs;
@@ -79,7 +80,14 @@ final class Speakers implements Guests {
         boolean admit(long room, String speaker, FrameBuffer frame);
     }
 
-    Speakers(NodeContext context, Mesh mesh, Lease lease, Airtime airtime, Numbering numbering, Gate gate) {
+    Speakers(
+            NodeContext context,
+            Mesh mesh,
+            Lease lease,
+            Airtime airtime,
+            Numbering numbering,
+            Triage triage,
+            Gate gate) {
         this.context = context;
         this.env = context.env();
         this.catalog = mesh.catalog();
@@ -87,6 +95,7 @@ final class Speakers implements Guests {
         this.lease = lease;
         this.airtime = airtime;
         this.numbering = numbering;
+        this.triage = triage;
         this.gate = gate;
         longTokens = new LongTokens(env);
         feed.watch(this::onChange);
@@ -160,6 +169,11 @@ final class Speakers implements Guests {
         if (connection == null && type == Datagram.SEALED && longTokens.onDatagram(session, datagram)) {
             return;
         }
+        if (connection != null && triage.sheds(connection.microphone)) {
+            // Or its backup would take over, for a silence that was this broker's doing.
+            connection.heardNs = from.equals(connection.session.peer()) ? now : connection.heardNs;
+            return;
+        }
         Reader in = connection == null || type != Datagram.SEALED ? null : connection.session.open(datagram);
         if (connection == null || in == null) {
             env.counters().dropped("unknown_session").increment();
@@ -200,7 +214,7 @@ final class Speakers implements Guests {
             env.counters().get("speakers").set(bySession.size());
         }
         long opensAtNs = airtime.onTick(onTurn);
-        return Math.min(Math.min(sweepAtNs, opensAtNs), reminders.onTick(now));
+        return Math.min(Math.min(sweepAtNs, opensAtNs), Math.min(reminders.onTick(now), news.step()));
     }
 
     int connections() {
@@ -275,7 +289,7 @@ final class Speakers implements Guests {
         } else if (entry instanceof RemovedParticipant removed) {
             inform(removed.room());
         } else if (entry == null || entry instanceof Slot) {
-            new ArrayList<>(bySession.values()).forEach(this::inform);
+            news.start(bySession.values());
         }
     }
 
@@ -365,6 +379,7 @@ final class Speakers implements Guests {
     private void disconnect(Connection connection) {
         bySession.remove(connection.session.id());
         reminders.forget(connection);
+        news.forget(connection);
         connection.microphone.connections.remove(connection);
     }
 }

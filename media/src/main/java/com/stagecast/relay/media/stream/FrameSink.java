@@ -8,4 +8,7 @@ public interface FrameSink {
 
     /** A broker has just said that the room's floor holder is connected. */
     void onSpeakerPresent(long room);
+
+    /** About how many listen to the room from here on down, which a broker weighs when it cannot carry all. */
+    int listeners(long room);
 }

@@ -56,6 +56,7 @@ public final class Publisher {
     private long flushAtNs = Long.MAX_VALUE;
     private long pulseAtNs;
     private long sweepAtNs;
+    private long largestRoom;
 
     /** Told when a room gains its first subscriber and loses its last. */
     public interface Demand {
@@ -81,6 +82,7 @@ public final class Publisher {
     private static final class Lease {
         final Outlet outlet;
         long untilNs;
+        int listeners;
 
         Lease(Outlet outlet) {
             this.outlet = outlet;
@@ -128,10 +130,14 @@ public final class Publisher {
         while (in.remaining() > 0) {
             long room = in.varint();
             int digest = in.u16();
+            int listeners = in.count();
             if (catalog.room(room) == null) {
                 env.counters().dropped("unknown_room").increment();
             } else {
-                lease(room, outlet).untilNs = now + LEASE_NS;
+                Lease lease = lease(room, outlet);
+                lease.untilNs = now + LEASE_NS;
+                lease.listeners = listeners;
+                largestRoom = listeners(room) > listeners(largestRoom) ? room : largestRoom;
                 if (digest != bookmarks.of(room).digest()) {
                     sendBookmark(from, room);
                 }
@@ -141,6 +147,20 @@ public final class Publisher {
 
     private void sendBookmark(Link to, long room) {
         bookmarks.of(room).write(unsentBookmarks.add(to, room));
+    }
+
+    /** As the room's subscribers last said, each within a second. */
+    public int listeners(long room) {
+        List<Lease> leases = leasesByRoom.getOrDefault(room, List.of());
+        long sum = 0;
+        for (int i = 0; i < leases.size(); i++) {
+            sum += leases.get(i).listeners;
+        }
+        return Math.clamp(sum, 0, Integer.MAX_VALUE);
+    }
+
+    public long largestRoom() {
+        return largestRoom;
     }
 
     /** Queues a frame for the room's subscribers. It leaves with the next tick. */

@@ -6,7 +6,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** The messages of {@link Topic#STREAM}. Each is a run of its items, up to the end of the datagram. */
 enum StreamMessage {
-    /** Upstream: room ids, each with the digest of its {@link Bookmark}. Each starts or renews a subscription. */
+    /** Upstream: room ids, each with the digest of its {@link Bookmark} and its listeners. Each starts or renews a lease. */
     SUBSCRIBE,
     /** Downstream: a room id and a frame, for any mix of rooms. */
     FRAMES,

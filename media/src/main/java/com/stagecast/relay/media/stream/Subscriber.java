@@ -206,7 +206,7 @@ public final class Subscriber {
             Room room = mesh.catalog().room(id);
             Link source = room == null ? null : router.sourceOf(room);
             if (source != null) {
-                requests.add(source, id).u16(bookmarks.of(id).digest());
+                requests.add(source, id).u16(bookmarks.of(id).digest()).varint(sink.listeners(id));
             }
         });
         requests.flush();

@@ -126,6 +126,12 @@ final class Audiences implements FrameSink {
     }
 
     @Override
+    public int listeners(long room) {
+        Audience audience = byRoom.get(room);
+        return audience == null ? 0 : audience.users;
+    }
+
+    @Override
     public void onFrame(long room, FrameBuffer frame) {
         frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);

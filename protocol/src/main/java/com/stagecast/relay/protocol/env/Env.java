@@ -62,5 +62,10 @@ public interface Env {
         return 0;
     }
 
+    /** For how long each turn has left datagrams in this machine's socket unread, or 0 if the last one read them all. */
+    default long behindNs() {
+        return 0;
+    }
+
     Counters counters();
 }

@@ -10,10 +10,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.sdk.listen.ListenerMachine;
-import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
@@ -53,13 +50,13 @@ class KnownLaneGapsTest {
     @KnownIssue("the largest room's frames")
     void brokersThatCannotSendAllShedSmallRoomsFirst() {
         for (int i = 0; i < 100; i++) {
-            listen("fan" + i, Stage.ROOM);
+            stage.listen("fan" + i, Stage.ROOM, _ -> {});
         }
         for (int i = 0; i < 20; i++) {
             String room = "small" + i;
             stage.cluster.ok(new Write.CreateRoom(room));
             stage.cluster.ok(new Write.GrantFloor(room, "host"));
-            listen("guest", room);
+            stage.listen("guest", room, _ -> {});
             var _ = stage.new Caster(stage.cluster.token("host", room, Claims.Access.SPEAKER), SpeakerOptions.DEFAULT);
         }
         stage.run(3 * SECOND);
@@ -81,11 +78,5 @@ class KnownLaneGapsTest {
                 .filter(broker -> broker.node().lane() == lane)
                 .map(broker -> broker.process().address())
                 .collect(Collectors.toSet());
-    }
-
-    private void listen(String name, String room) {
-        SimProcess phone = stage.cluster.client();
-        String token = stage.cluster.token(name, room, Claims.Access.LISTENER);
-        phone.run(new ListenerMachine(phone, stage.cluster.relay(), token, ListenerOptions.DEFAULT, _ -> {}));
     }
 }

@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 
 /** A simulated cluster with one room whose floor is Ann's, and one listener who notes all that is played. */
@@ -86,10 +87,14 @@ final class Stage {
         });
         cluster.ok(new Write.CreateRoom(ROOM));
         cluster.ok(new Write.GrantFloor(ROOM, "ann"));
-        SimProcess phone = cluster.client();
-        String token = cluster.token("bo", ROOM, Claims.Access.LISTENER);
-        phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, this::onFrame));
+        listen("bo", ROOM, this::onFrame);
         run(2 * SECOND);
+    }
+
+    void listen(String name, String room, Consumer<Frame> play) {
+        SimProcess phone = cluster.client();
+        String token = cluster.token(name, room, Claims.Access.LISTENER);
+        phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, play::accept));
     }
 
     Caster ann(SpeakerOptions options) {
