@@ -10,8 +10,8 @@
 
 **Rejected.** Not counting an election's entry as a write would loosen the rule that keeps acknowledged records.
 
-**Left.** A larger group whose members all start before a new member with the order still goes on without it. The order is then withdrawn, nothing is replaced, and `records status` says so. The runbook now starts that member first. `OperatorTest.aLargerGroupWaitsForARestoreThatWasOrderedOnANewMember` shows it, and is expected to fail.
+**Larger groups** did the same if all their members started first, since they waited only for those in their log. While none is at work, they now wait for every member of the cluster file.
 
-**Cost.** One more restart of the log after an order is withdrawn. Not measured.
+**Cost.** One more restart of the log after an order is withdrawn. Not measured. After a power cut, a member that is in the file and was never started holds the group up until `records stop-waiting`.
 
-**Test.** `OperatorTest.anOnlyMemberWaitsForARestoreThatWasOrderedOnANewOne`; `aRestoreOnANewMemberReplacesNothingThatTheOnlyOneWroteSince` guards the other side.
+**Test.** `OperatorTest.anOnlyMemberWaitsForARestoreThatWasOrderedOnANewOne` and `aLargerGroupWaitsForARestoreThatWasOrderedOnANewMember`; `aRestoreOnANewMemberReplacesNothingThatTheOnlyOneWroteSince` guards the other side.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Shown and checked on real processes under two users. The project's own tests do not run as two users, so none shows it.
+**Test.** `RecordsCommandTest.aRestoreByRootLeavesItsFilesToTheOwnerOfTheKeys`, which runs only as root.

@@ -72,6 +72,7 @@ final class Engine implements AutoCloseable {
     final Checkpoint checkpoint;
     final Transport transport;
     final HangUps hangUps = new HangUps();
+    final Stalls stalls = new Stalls();
     /** Completes with the first sign that this life cannot go on. */
     final CompletableFuture<Throwable> fault = new CompletableFuture<>();
 
@@ -83,6 +84,7 @@ final class Engine implements AutoCloseable {
 
     private final Caller caller;
     private final Consultations consultations;
+    private final Proposals proposals;
     private final Setup setup;
     private final DataDirectory directory;
     private final RaftServer server;
@@ -104,6 +106,7 @@ final class Engine implements AutoCloseable {
         this.directory = directory;
         this.gate = gate;
         this.consultations = consultations;
+        this.proposals = proposals;
         caller = new Caller(tls);
         census = new CensusTaker(caller, setup.impairment(), setup.seeds());
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
@@ -257,7 +260,23 @@ final class Engine implements AutoCloseable {
         History history = turnover.history(applier.historyStart());
         String news = turnover.news().isEmpty() && !caughtUp ? "it waits for " + gate.waitingFor() : turnover.news();
         return new Standing(
-                setup.name(), term, last, disk(last), caughtUp, isLed(), isElected(), members(), history, news);
+                setup.name(),
+                term,
+                last,
+                disk(last),
+                caughtUp,
+                isLed(),
+                isElected(),
+                members(),
+                history,
+                news,
+                trouble());
+    }
+
+    /** Why this member cannot serve although it may have a leader, or the empty text. */
+    String trouble() {
+        String stall = stalls.trouble();
+        return stall.isEmpty() ? proposals.trouble() : stall;
     }
 
     /** All that this member has, whether or not it knows it to be committed. Its log must be standing still. */

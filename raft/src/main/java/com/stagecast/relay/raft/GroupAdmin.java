@@ -115,7 +115,7 @@ public final class GroupAdmin implements AutoCloseable {
         if (answers.isEmpty()) {
             throw new IOException("no member of " + group.name() + " answers");
         }
-        Census census = new Census(answers.getFirst(), answers.subList(1, answers.size()));
+        Census census = new Census(answers.getFirst(), answers.subList(1, answers.size()), members);
         Optional<String> holder = census.holderOfOrder();
         if (holder.isPresent()) {
             throw new IOException(

@@ -34,6 +34,7 @@ final class Proposals implements ReplicatedLog {
     private final Map<Long, Pending> pending = new HashMap<>();
     private long bytesInFlight;
     private long nextCall;
+    private volatile String trouble = "";
 
     /** @param submitter one thread, which keeps commands in order and may block on Ratis's locks */
     Proposals(Env env, Supplier<@Nullable Engine> running, Executor submitter, Fellows fellows) {
@@ -101,6 +102,22 @@ final class Proposals implements ReplicatedLog {
     public @Nullable String leader() {
         Engine engine = running.get();
         return engine == null ? null : engine.leader();
+    }
+
+    @Override
+    public boolean mayHaveLostAll() {
+        Engine engine = running.get();
+        return engine == null || engine.applier.historyStart() == 0;
+    }
+
+    @Override
+    public void report(String newTrouble) {
+        trouble = newTrouble;
+    }
+
+    /** What the machine last reported. Any thread may ask. */
+    String trouble() {
+        return trouble;
     }
 
     @Override

@@ -114,6 +114,12 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         return engine != null && engine.isLed();
     }
 
+    /** What else keeps it from serving, to follow its name in a sentence, or the empty text. */
+    public String trouble() {
+        Engine engine = running;
+        return engine == null ? "" : engine.trouble();
+    }
+
     /** Completes if the member has stopped for a cause that only an operator can remove. */
     public CompletableFuture<Throwable> failure() {
         return failure;

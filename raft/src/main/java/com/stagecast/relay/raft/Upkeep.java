@@ -78,6 +78,7 @@ final class Upkeep {
 
     private void tend(BooleanSupplier wanted) throws IOException, InterruptedException {
         while (wanted.getAsBoolean() && pause(TICK_MS)) {
+            engine.stalls.look(engine.log(), engine.info().isLeader());
             List<FollowerInfo> followers = engine.transport.followers();
             handOverIfSlow(engine.voters());
             notePace(followers);

@@ -82,6 +82,31 @@ class FailingDiskTest {
     }
 
     @Test
+    void saysWhoseDisksHangUntilTheyMoveAgain() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            TestMember leader = group.write("first");
+            List<TestMember> stuck =
+                    group.othersThan(leader.name).stream().map(group::get).toList();
+            stuck.forEach(member -> member.syncTime = Duration.ofDays(1));
+            var _ = leader.submit("held up");
+
+            TestGroup.await(
+                    "the leader to say so", () -> leader.member.trouble().contains("commits nothing"));
+            TestGroup.await(
+                    "the others to say so",
+                    () -> group.status().stream()
+                                    .filter(member -> member.trouble().contains("disk that hangs"))
+                                    .count()
+                            == 2);
+            stuck.forEach(member -> member.syncTime = Duration.ZERO);
+            TestGroup.await(
+                    "all to be well",
+                    () -> group.status().stream()
+                            .allMatch(member -> member.trouble().isEmpty()));
+        }
+    }
+
+    @Test
     void aLeaderWhoseDiskHangsInASnapshotHandsOver() {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             TestMember stuck = group.leader();

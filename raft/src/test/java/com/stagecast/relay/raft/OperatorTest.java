@@ -283,7 +283,6 @@ class OperatorTest {
     }
 
     @Test
-    @KnownIssue("what the restore was to replace")
     void aLargerGroupWaitsForARestoreThatWasOrderedOnANewMember() throws IOException {
         try (TestGroup group = new TestGroup(root, 3).startAll();
                 GroupAdmin admin = group.admin()) {
@@ -302,6 +301,23 @@ class OperatorTest {
             assertThat(group.write("later").lines())
                     .as("what the restore was to replace")
                     .doesNotContain("regretted");
+        }
+    }
+
+    @Test
+    void aGroupThatStartsWithoutAMemberWhichOnlyTheFileListsCanBeToldToGoOn() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.write("kept");
+            group.stopAll();
+            List<String> old = group.names();
+            group.seeds.add(TestGroup.newMember("new"));
+            old.forEach(group::start);
+            TestGroup.await("the wait to show", () -> group.get("m0").counter("log_waits_for:new") == 1);
+            try (GroupAdmin admin = group.admin()) {
+                admin.stopWaiting();
+            }
+
+            assertThat(group.settledLines()).contains("kept");
         }
     }
 

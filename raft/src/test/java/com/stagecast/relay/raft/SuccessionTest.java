@@ -49,6 +49,7 @@ class SuccessionTest {
                 false,
                 members,
                 History.FIRST,
+                "",
                 "");
     }
 }

@@ -30,20 +30,17 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * One member of the registry, which records rooms, grants, broker slots and cells. Every member serves requests and
  * the catalog. The leader also grants leases, runs barriers and replaces brokers. No audio passes through it.
  */
 public final class Registry implements Machine, Operations {
-    /** A gauge: 1 while this member leads a registry that has lost all its records, beside nodes that had them. */
-    public static final String AWAITS_RESTORE_GAUGE = "registry_awaits_restore";
-
     private final Env env;
     private final Mesh mesh;
     private final RegistryState state;
     private final ReplicatedLog log;
+    private final Founding founding;
     private final Proposer proposer;
     private final Calls calls;
     private final RoomShares shares;
@@ -76,6 +73,7 @@ public final class Registry implements Machine, Operations {
         mesh = new Mesh(context, Role.REGISTRY);
         state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
+        founding = new Founding(context, mesh, log);
         proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
@@ -168,9 +166,7 @@ public final class Registry implements Machine, Operations {
     @Override
     public long onTick() {
         long now = env.nowNs();
-        boolean awaitsRestore = awaitsRestore();
-        env.counters().get(AWAITS_RESTORE_GAUGE).set(awaitsRestore ? 1 : 0);
-        if (awaitsRestore) {
+        if (founding.holdsUp()) {
             return Math.min(mesh.onTick(), calls.onTick(now));
         }
         noticeLeader();
@@ -185,15 +181,6 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, tend(now));
         next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
         return Math.min(next, proposer.onTick(now));
-    }
-
-    /** Whether there are no records here, and a running node has a catalog. A first one would then begin a second history. */
-    private boolean awaitsRestore() {
-        return catalog().version() == 0
-                && log.isLeader()
-                && Stream.of(Role.BROKER, Role.DIRECTORY)
-                        .flatMap(role -> mesh.links(role).stream())
-                        .anyMatch(link -> link.catalogVersion() > 0);
     }
 
     private long tend(long now) {

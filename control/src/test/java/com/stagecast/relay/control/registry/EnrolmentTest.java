@@ -22,6 +22,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,6 +126,67 @@ class EnrolmentTest {
     }
 
     @Test
+    void aRegistryThatHasLostEverythingBeginsNoCatalogWhileNoRunningNodeReachesIt() {
+        start(file(1), file(1));
+        startBroker(file(1));
+        world.runFor(5 * SECOND);
+        ((SimProcess) group.remove("core-1").env).kill();
+
+        world.setNetwork((_, _, _, _) -> {});
+        start(file(1), List.of());
+        world.runFor(30 * SECOND);
+        assertThat(registries.get("core-1").catalog().version()).isZero();
+        assertThat(group.get("core-1").trouble).endsWith("Start broker");
+
+        world.setNetwork((_, _, _, arrive) -> arrive.accept(100_000));
+        world.runFor(5 * SECOND);
+        assertThat(registries.get("core-1").catalog().version()).isZero();
+        assertThat(group.get("core-1").trouble).contains("records restore");
+    }
+
+    @Test
+    void aNewRegistryBeginsItsCatalogOnceMostBrokersHaveNone() {
+        List<Node> file = file(1);
+        file.addAll(List.of(node("second", 10, Role.BROKER), node("third", 11, Role.BROKER)));
+        start(file, List.of());
+        startBroker(file);
+        world.runFor(5 * SECOND);
+        assertThat(registries.get("core-1").catalog().version()).isZero();
+
+        startBroker(file.getLast(), file);
+        world.runFor(5 * SECOND);
+        assertThat(registries.get("core-1").catalog().version()).isPositive();
+        assertThat(group.get("core-1").trouble).isEmpty();
+    }
+
+    /** The registry cannot tell this from {@link #aNewRegistryBeginsItsCatalogOnceMostBrokersHaveNone}. */
+    @Test
+    @KnownIssue("a second catalog")
+    void beginsNoCatalogBesideAMinorityThatKeptRunningAndIsCutOff() {
+        List<Node> file = file(1);
+        List<Node> restarted = List.of(node("second", 10, Role.BROKER), node("third", 11, Role.BROKER));
+        file.addAll(restarted);
+        start(file, file);
+        startBroker(file);
+        world.runFor(5 * SECOND);
+        ((SimProcess) group.remove("core-1").env).kill();
+
+        Address cutOff = BROKER.addressOf(Role.BROKER);
+        world.setNetwork((from, _, _, arrive) -> {
+            if (!from.equals(cutOff)) {
+                arrive.accept(100_000);
+            }
+        });
+        start(file, List.of());
+        restarted.forEach(broker -> startBroker(broker, file));
+        world.runFor(5 * SECOND);
+
+        assertThat(registries.get("core-1").catalog().version())
+                .as("a second catalog")
+                .isZero();
+    }
+
+    @Test
     void aRegistryOfOneRemovesTheMemberThatItHasReplacedAndNoOther() {
         start(file(1), file(1, 2));
         world.runFor(5 * SECOND);
@@ -155,7 +217,11 @@ class EnrolmentTest {
     }
 
     private Mesh startBroker(List<Node> file) {
-        NodeContext context = context(BROKER, file);
+        return startBroker(BROKER, file);
+    }
+
+    private Mesh startBroker(Node broker, List<Node> file) {
+        NodeContext context = context(broker, file);
         return ((SimProcess) context.env()).run(new Mesh(context, Role.BROKER));
     }
 
@@ -199,6 +265,7 @@ class EnrolmentTest {
         final String name;
         final Env env;
         final ReplicatedState state;
+        String trouble = "";
 
         Member(String name, Env env, ReplicatedState state) {
             this.name = name;
@@ -215,6 +282,16 @@ class EnrolmentTest {
         @Override
         public boolean isLeader() {
             return name.equals(leader);
+        }
+
+        @Override
+        public boolean mayHaveLostAll() {
+            return true;
+        }
+
+        @Override
+        public void report(String newTrouble) {
+            trouble = newTrouble;
         }
 
         @Override

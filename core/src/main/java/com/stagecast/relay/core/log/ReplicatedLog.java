@@ -35,6 +35,14 @@ public interface ReplicatedLog {
     @Nullable
     String leader();
 
+    /** Whether a blank state may be that of a group which has lost every disk. It is not if an operator has begun it afresh. */
+    default boolean mayHaveLostAll() {
+        return false;
+    }
+
+    /** Tells an operator who asks for this member's state why its machine cannot serve. The empty text takes that back. */
+    default void report(String trouble) {}
+
     default Fellows fellows() {
         return Fellows.NONE;
     }

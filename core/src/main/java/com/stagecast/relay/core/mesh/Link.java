@@ -28,6 +28,8 @@ public final class Link {
     /** The pace at which a whole catalog may be fetched: 12,800 pages a second, or about 130 Mbit/s. */
     static final long PAGE_COST_NS = Timing.SECOND / 12_800;
 
+    private static final long UNCLAIMED = -1;
+
     private final Env env;
     private final String node;
     private final Role role;
@@ -44,7 +46,7 @@ public final class Link {
     private int vettedSerial;
     private PeerClock clock = new PeerClock();
     private long heardNs;
-    private long catalogVersion;
+    private long catalogVersion = UNCLAIMED;
     private long heardOfVersion;
     private boolean caughtUp;
     private String build = "";
@@ -101,7 +103,12 @@ public final class Link {
 
     /** The catalog version that the other end last claimed to have. */
     public long catalogVersion() {
-        return catalogVersion;
+        return Math.max(0, catalogVersion);
+    }
+
+    /** Whether the other end has said, in this session, that it has no catalog. */
+    public boolean hasNoCatalog() {
+        return catalogVersion == 0;
     }
 
     /** The build that the other end says it runs, or the empty text while it is down. */
@@ -181,7 +188,7 @@ public final class Link {
         renew(newCredential);
         session = newSession;
         clock = new PeerClock();
-        catalogVersion = 0;
+        catalogVersion = UNCLAIMED;
         heardOfVersion = 0;
         caughtUp = false;
         sessions++;

@@ -8,8 +8,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 
-/** One round of asking the group where it stands, by a member that does not trust its own disk. */
-public record Census(Standing self, List<Standing> others) {
+/**
+ * One round of asking the group where it stands, by a member that does not trust its own disk.
+ *
+ * @param listed the group according to the cluster file
+ */
+public record Census(Standing self, List<Standing> others, List<Member> listed) {
     /** The group according to the longest log, since an old disk may hold an old list. */
     public List<Member> members() {
         return longest().members();
@@ -45,9 +49,15 @@ public record Census(Standing self, List<Standing> others) {
         return longest().last();
     }
 
+    /**
+     * The members that have not answered. While none is at work, so are those that only the cluster file lists: one of them may
+     * hold an order, which the first election would overtake.
+     */
     public List<String> silent() {
-        return members().stream()
+        boolean atWork = all().anyMatch(Standing::caughtUp);
+        return Stream.concat(members().stream(), atWork ? Stream.empty() : listed.stream())
                 .map(Member::name)
+                .distinct()
                 .filter(name -> of(name).isEmpty())
                 .toList();
     }

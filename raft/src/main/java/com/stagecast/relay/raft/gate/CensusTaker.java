@@ -35,7 +35,7 @@ public final class CensusTaker {
 
     /** Blocks until each member that this one knows of has answered, or has had its time. */
     public Census take(Standing self) {
-        Census census = new Census(self, ask(targets(self), Call.STANDING, self.name(), PATIENCE));
+        Census census = new Census(self, ask(targets(self), Call.STANDING, self.name(), PATIENCE), seeds);
         if (!census.others().isEmpty()) {
             lastHeardOf = census.members();
         }

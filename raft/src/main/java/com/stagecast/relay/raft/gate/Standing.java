@@ -13,6 +13,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param led whether it has caught up and is in touch with a leader, or as the leader with a majority
  * @param members the group as its log has it; during a change, the old members and the new
  * @param news for an operator: what it waits for, or what became of an order. It may be empty
+ * @param trouble why it cannot serve although it may be led, to follow its name in a sentence. As a rule it is empty
  */
 public record Standing(
         String name,
@@ -24,7 +25,8 @@ public record Standing(
         boolean leads,
         List<Member> members,
         History history,
-        String news) {
+        String news,
+        String trouble) {
     /** The last entry of an empty log. */
     public static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
@@ -51,7 +53,7 @@ public record Standing(
         Writer out = new Writer().text(name).u64(term).u64(last.getTerm()).u64(last.getIndex());
         out.choice(disk).bool(caughtUp).bool(led).bool(leads).list(members, (to, member) -> member.write(to));
         history.write(out);
-        return out.text(news).toBytes();
+        return out.text(news).text(trouble).toBytes();
     }
 
     public static Standing read(byte[] bytes) {
@@ -66,6 +68,7 @@ public record Standing(
                 in.bool(),
                 in.list(Member::read),
                 History.read(in),
+                in.text(),
                 in.text());
     }
 }

@@ -78,7 +78,7 @@ class GateTest {
     void aMajorityStandsInForAllOnlyWithItsLeaderAndAfterOldVotesHaveLapsed() {
         members = members("a", "b", "c", "d", "e");
         Standing restarted =
-                new Standing("d", 2, entry(2, 9), Disk.USED, false, false, false, members, History.FIRST, "");
+                new Standing("d", 2, entry(2, 9), Disk.USED, false, false, false, members, History.FIRST, "", "");
 
         twice(Gate.VOTE_LIFE, leader("b", 2, 9), follower("c", 2, 9), follower("d", 2, 9));
         twice(LATER, follower("b", 2, 9), follower("c", 2, 9), follower("d", 2, 9));
@@ -93,7 +93,7 @@ class GateTest {
     @Test
     void asksTheMembersOfTheLongestLogAndNotOfItsOwn() {
         Standing newer = new Standing(
-                "b", 2, entry(2, 9), Disk.USED, true, true, false, members("a", "b", "d"), History.FIRST, "");
+                "b", 2, entry(2, 9), Disk.USED, true, true, false, members("a", "b", "d"), History.FIRST, "", "");
         twice(LATER, newer, follower("c", 1, 6));
 
         assertThat(gate.waitingFor()).isEqualTo("an answer from d");
@@ -103,8 +103,8 @@ class GateTest {
     void electsNobodyWhenMostDisksAreEmptyOrDamaged() {
         twice(
                 LATER,
-                new Standing("b", 0, Standing.NOTHING, Disk.EMPTY, false, false, false, members, History.FIRST, ""),
-                new Standing("c", 1, entry(1, 2), Disk.DAMAGED, false, false, false, members, History.FIRST, ""));
+                new Standing("b", 0, Standing.NOTHING, Disk.EMPTY, false, false, false, members, History.FIRST, "", ""),
+                new Standing("c", 1, entry(1, 2), Disk.DAMAGED, false, false, false, members, History.FIRST, "", ""));
         gate.onSynced(LONGEST);
 
         assertThat(gate.allowsVote(false, 99, LONGEST)).isFalse();
@@ -118,16 +118,19 @@ class GateTest {
     }
 
     private void once(Duration uptime, Standing... others) {
-        Standing self = new Standing("a", 1, entry(1, 5), Disk.USED, false, false, false, members, History.FIRST, "");
-        gate.onCensus(new Census(self, List.of(others)), uptime);
+        Standing self =
+                new Standing("a", 1, entry(1, 5), Disk.USED, false, false, false, members, History.FIRST, "", "");
+        gate.onCensus(new Census(self, List.of(others), members), uptime);
     }
 
     private Standing leader(String name, long term, long index) {
-        return new Standing(name, term, entry(term, index), Disk.USED, true, true, true, members, History.FIRST, "");
+        return new Standing(
+                name, term, entry(term, index), Disk.USED, true, true, true, members, History.FIRST, "", "");
     }
 
     private Standing follower(String name, long term, long index) {
-        return new Standing(name, term, entry(term, index), Disk.USED, true, true, false, members, History.FIRST, "");
+        return new Standing(
+                name, term, entry(term, index), Disk.USED, true, true, false, members, History.FIRST, "", "");
     }
 
     private static TermIndex entry(long term, long index) {

@@ -10,10 +10,12 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** What a node tells its monitoring: whether to restart it, whether it can serve, and its numbers. */
 final class Health {
@@ -21,6 +23,7 @@ final class Health {
     private final Map<String, Counters> counters = new ConcurrentSkipListMap<>(Map.of("process", process));
     private final Map<String, BooleanSupplier> liveness = new ConcurrentSkipListMap<>();
     private final Map<String, BooleanSupplier> readiness = new ConcurrentSkipListMap<>();
+    private final Map<String, Supplier<String>> troubles = new ConcurrentSkipListMap<>();
 
     /** Counters for a thread that is not a role's. */
     Counters counters(String name) {
@@ -46,8 +49,20 @@ final class Health {
         readiness.put(otherwise, check);
     }
 
+    /** For a part that says itself what is wrong with it, and otherwise gives the empty text. */
+    void readyUnless(String part, Supplier<String> trouble) {
+        troubles.put(part, trouble);
+    }
+
     List<String> whyNotReady() {
-        return failing(readiness);
+        List<String> problems = new ArrayList<>(failing(readiness));
+        troubles.forEach((part, trouble) -> {
+            String text = trouble.get();
+            if (!text.isEmpty()) {
+                problems.add(part + " " + text);
+            }
+        });
+        return problems;
     }
 
     Routes routes(NodeConfig config) {

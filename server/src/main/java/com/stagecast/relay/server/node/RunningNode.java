@@ -239,10 +239,6 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void serveApi(Started<Registry> registry) throws IOException {
-        Counter awaitsRestore = registry.context().env().counters().get(Registry.AWAITS_RESTORE_GAUGE);
-        health.readyWhen(
-                "the registry has lost its records, which running nodes had: use `stagecast records restore`",
-                () -> awaitsRestore.value() == 0);
         keep(ApiServer.start(registry.context(), registry.machine(), config.bindOf(Service.API), credentials.tls()));
     }
 
@@ -268,6 +264,7 @@ public final class RunningNode implements AutoCloseable {
         RaftMember member = keep(new RaftMember(
                 context, role, config.bind(), folder, newcomerIn.contains(role), hooks.impairment(role)));
         health.readyWhen(label(role) + " has no leader, or is catching up", member::isReady);
+        health.readyUnless(label(role), member::trouble);
         var _ = member.failure().thenAccept(failure::complete);
         return hooks.log(role, member);
     }

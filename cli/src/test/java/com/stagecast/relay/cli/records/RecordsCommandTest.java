@@ -1,0 +1,90 @@
+package com.stagecast.relay.cli.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.node.Hooks;
+import com.stagecast.relay.server.node.RunningNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class RecordsCommandTest {
+    private static final int NOBODY = 65_534;
+
+    @TempDir
+    Path folder;
+
+    private ClusterDir dir;
+
+    private record Ended(String output, int status) {}
+
+    @BeforeEach
+    void create() throws IOException {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(FreePorts.forNodes(3), 10)
+                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY))
+                .add("a", host, "west", Lane.A, false, List.of(Role.BROKER, Role.BRIDGE, Role.VOICE, Role.DIRECTORY))
+                .add("b", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE));
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+    }
+
+    @Test
+    void aRestoreByRootLeavesItsFilesToTheOwnerOfTheKeys() throws Exception {
+        assumeTrue(System.getProperty("user.name").equals("root"));
+        Files.setAttribute(dir.keys("core").identityFile(), "unix:uid", NOBODY);
+
+        assertThat(records("restore", "--node", "core", "--empty").status()).isZero();
+
+        try (Stream<Path> files = Files.walk(dir.data("core"))) {
+            assertThat(files)
+                    .contains(dir.records("core", Role.REGISTRY).resolve("order"))
+                    .allSatisfy(file -> assertThat(Files.getAttribute(file, "unix:uid"))
+                            .as("%s", file)
+                            .isEqualTo(NOBODY));
+        }
+    }
+
+    @Test
+    void statusFailsWhileTheRegistryCannotBeginItsCatalog() throws Exception {
+        try (RunningNode core = RunningNode.start(dir, "core", Hooks.NONE)) {
+            while (core.whyNotReady().stream().noneMatch(why -> why.startsWith("registry has no records"))) {
+                Thread.sleep(20);
+            }
+
+            Ended status = records("status");
+
+            assertThat(status.output()).contains("leader", "core has no records", "Start a, b, west");
+            assertThat(status.status()).isOne();
+        }
+    }
+
+    private Ended records(String... arguments) throws Exception {
+        Process command = Jvm.LIGHT
+                .running(Main.class)
+                .builder(Stream.of(List.of("records"), List.of(arguments), List.of("--dir", folder.toString()))
+                        .flatMap(List::stream)
+                        .toArray(String[]::new))
+                .redirectErrorStream(true)
+                .start();
+        return new Ended(
+                new String(command.getInputStream().readAllBytes(), StandardCharsets.UTF_8), command.waitFor());
+    }
+}
