@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.ingest;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -10,6 +11,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.speak.Aired;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +28,12 @@ public final class RtpPort implements Machine {
 
     private static final long FORGET_AFTER_NS = 3600 * Timing.SECOND;
     private static final long SWEEP_INTERVAL_NS = 60 * Timing.SECOND;
+    private static final long LOOK_EVERY_NS = 10 * Timing.MS;
+    private static final long LONGEST_WATCH_NS = Timing.SECOND;
 
     private final Env env;
     private final Ingest ingest;
+    private final Timers timers;
     private final Predicate<Address> trusted;
     private final Map<Integer, Input> bySsrc = new LinkedHashMap<>();
     private long sweepAtNs;
@@ -48,10 +53,11 @@ public final class RtpPort implements Machine {
 
         void replaceSource(Source next, Caller itsCaller) {
             Source former = source;
+            caller.answer(this);
             caller.superseded = true;
             caller = itsCaller;
             source = next;
-            former.close();
+            next.succeed(former);
         }
 
         private void send(RtpPacket packet) {
@@ -81,14 +87,22 @@ public final class RtpPort implements Machine {
     /** Whoever made one request to register. A later request hears the rest in its place. */
     private static final class Caller implements Client {
         private final Client client;
+        private boolean answered;
         boolean superseded;
 
         Caller(Client client) {
             this.client = client;
         }
 
+        void answer(Input input) {
+            if (!answered) {
+                onOpened(input, "");
+            }
+        }
+
         @Override
         public void onOpened(Session session, String answer) {
+            answered = true;
             client.onOpened(session, answer);
         }
 
@@ -99,6 +113,7 @@ public final class RtpPort implements Machine {
 
         @Override
         public void onEnded(@Nullable Reason reason, int retryMs) {
+            answered = true;
             if (!superseded) {
                 client.onEnded(reason, retryMs);
             }
@@ -109,6 +124,7 @@ public final class RtpPort implements Machine {
         this.env = env;
         this.ingest = ingest;
         this.trusted = trusted;
+        timers = new Timers(env);
     }
 
     /** Takes packets with this SSRC as the token's speaker. An SSRC that is somebody else's gives {@code REPLACED}. */
@@ -127,8 +143,25 @@ public final class RtpPort implements Machine {
             input.heardNs = env.nowNs();
             bySsrc.put(ssrc, input);
             source.whenEnded(() -> bySsrc.remove(ssrc, input));
-            caller.onOpened(input, "");
+            answerOnceWatched(caller, input, source.aired(), env.nowNs() + LONGEST_WATCH_NS);
         });
+    }
+
+    /**
+     * Whether an encoder with this SSRC is still on air takes a moment to see. The answer waits for that, so that one
+     * which starts upon it need not.
+     */
+    private void answerOnceWatched(Caller caller, Input input, @Nullable Aired first, long untilNs) {
+        Aired aired = input.source.aired();
+        if (first == null
+                || aired == null
+                || aired.count() != first.count()
+                || aired.stillNs() >= RtpStream.STOPPED_NS
+                || env.nowNs() >= untilNs) {
+            caller.answer(input);
+        } else {
+            timers.after(LOOK_EVERY_NS, () -> answerOnceWatched(caller, input, first, untilNs));
+        }
     }
 
     @Override
@@ -161,6 +194,6 @@ public final class RtpPort implements Machine {
                     .filter(input -> now - input.heardNs > FORGET_AFTER_NS)
                     .forEach(input -> input.source.close());
         }
-        return sweepAtNs;
+        return Math.min(sweepAtNs, timers.onTick(now));
     }
 }

@@ -25,14 +25,13 @@ final class RtpStream {
     private static final long REORDERED_PACKETS = 25;
 
     /** An encoder that has sent nothing for this long makes way for another. */
-    private static final long STOPPED_NS = 200 * Timing.MS;
+    static final long STOPPED_NS = 200 * Timing.MS;
 
     /** Encoders draw their first timestamp at random, out of a day's worth. A twin's is this near to the one on air. */
     private static final long TWINS_APART_US = 1_000_000;
 
     private static final long SHORTEST_PACKET_US = 2500;
 
-    private final Consumer<Place> sink;
     private final CaptureClock clock = new CaptureClock();
     private final Stragglers stragglers = new Stragglers();
     private @Nullable RtpPacket newest;
@@ -47,26 +46,25 @@ final class RtpStream {
         }
     }
 
-    RtpStream(Consumer<Place> sink) {
-        this.sink = sink;
-    }
-
     /** Whether the last packet was withheld, because another encoder is on air. */
     boolean isWaiting() {
         return waiting;
     }
 
-    void offer(RtpPacket packet, @Nullable Aired aired) {
+    /** {@code missedNs} is for how long another encoder could have been aired, and was not. */
+    void offer(RtpPacket packet, @Nullable Aired aired, long missedNs, Consumer<Place> sink) {
         long count = highest < 0
                 ? WRAP + packet.header().sequence()
                 : packet.header().indexNear(highest);
         boolean renumbered = count < 0 || reusesNumber(packet, count);
-        waiting = false;
+        waiting &= missedNs < STOPPED_NS;
         if (aired != null && isAnothers(aired)) {
             count = packet.header().indexNear(aired.count());
             renumbered = false;
-            if (!isTwin(packet, count, aired)) {
-                waiting = aired.stillNs() < STOPPED_NS;
+            if (isTwin(packet, count, aired)) {
+                waiting = false;
+            } else {
+                waiting |= aired.stillNs() < STOPPED_NS;
                 count += WRAP; // well clear of the other, should that one come back
             }
         }
@@ -77,12 +75,12 @@ final class RtpStream {
         } else {
             List<RtpPacket> run = stragglers.add(packet);
             if (!run.isEmpty()) {
-                startOver(run, renumbered ? count + WRAP : count);
+                startOver(run, renumbered ? count + WRAP : count, sink);
                 return;
             }
         }
         if (!renumbered) {
-            place(packet, count, captureNs, false);
+            place(packet, count, captureNs, false, sink);
         }
     }
 
@@ -118,15 +116,15 @@ final class RtpStream {
                 && (count < highest - REORDERED_PACKETS || packet.afterNs(newest) > 0);
     }
 
-    private void startOver(List<RtpPacket> run, long lastCount) {
+    private void startOver(List<RtpPacket> run, long lastCount, Consumer<Place> sink) {
         clock.restartAt(run.getFirst());
         for (int i = 0; i < run.size(); i++) {
             RtpPacket packet = run.get(i);
-            place(packet, packet.header().indexNear(lastCount), clock.date(packet), i == 0);
+            place(packet, packet.header().indexNear(lastCount), clock.date(packet), i == 0, sink);
         }
     }
 
-    private void place(RtpPacket packet, long count, long captureNs, boolean startsOver) {
+    private void place(RtpPacket packet, long count, long captureNs, boolean startsOver, Consumer<Place> sink) {
         if (waiting) {
             return;
         }

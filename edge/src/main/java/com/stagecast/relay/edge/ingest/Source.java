@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.speak.Aired;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
@@ -23,8 +24,8 @@ public final class Source implements Session, SpeakerEvents {
     private final Env env;
     private final Owner owner;
     private final SpeakerMachine speaker;
-    private final RtpStream stream = new RtpStream(this::send);
     private final List<Runnable> cleanups = new ArrayList<>();
+    private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private boolean hasLane;
     private boolean onAir;
@@ -65,7 +66,7 @@ public final class Source implements Session, SpeakerEvents {
     void send(RtpPacket packet) {
         if (durationUs(packet.payload()) > 0) {
             boolean waited = stream.isWaiting();
-            stream.offer(packet, speaker.aired());
+            stream.offer(packet, speaker.aired(), speaker.missedNs(), this::send);
             if (stream.isWaiting()) {
                 speaker.holdBack();
                 count(null);
@@ -76,6 +77,18 @@ public final class Source implements Session, SpeakerEvents {
         } else {
             skip(packet);
         }
+    }
+
+    /** Takes the place of a source of the same packets, and so knows which frames on air are its own. */
+    void succeed(Source former) {
+        stream = former.stream;
+        former.close();
+        onFloor(speaker.grant());
+    }
+
+    @Nullable
+    Aired aired() {
+        return speaker.aired();
     }
 
     long nowNs() {

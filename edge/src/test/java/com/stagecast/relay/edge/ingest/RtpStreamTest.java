@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RtpStreamTest {
     private final List<RtpStream.Place> places = new ArrayList<>();
-    private final RtpStream stream = new RtpStream(places::add);
+    private final RtpStream stream = new RtpStream();
 
     @Test
     void aTwinThatStartsAfterSeveralWrapsCountsAlike() {
@@ -23,8 +23,8 @@ class RtpStreamTest {
         long highest = places.getLast().count();
         places.clear();
 
-        new RtpStream(places::add).offer(packet(200_000, 0), new Aired(highest - 3, 199_996 * 20_000L, 0));
-        stream.offer(packet(200_000, 20L * 200_000), new Aired(highest, 199_999 * 20_000L, 0));
+        new RtpStream().offer(packet(200_000, 0), new Aired(highest - 3, 199_996 * 20_000L, 0), 0, places::add);
+        stream.offer(packet(200_000, 20L * 200_000), new Aired(highest, 199_999 * 20_000L, 0), 0, places::add);
 
         assertThat(places).extracting(RtpStream.Place::count).containsExactly(highest + 1, highest + 1);
         assertThat(places.getFirst().mediaUs()).isEqualTo(places.getLast().mediaUs());
@@ -33,7 +33,7 @@ class RtpStreamTest {
     @Test
     void theSlowerTwinKeepsItsCounts() {
         for (int i = 0; i < 100; i++) {
-            stream.offer(packet(i, 20L * i + (i < 10 ? 0 : 800)), aired(i + (i < 10 ? 0 : 40), 0));
+            stream.offer(packet(i, 20L * i + (i < 10 ? 0 : 800)), aired(i + (i < 10 ? 0 : 40), 0), 0, places::add);
         }
 
         assertThat(places).hasSizeGreaterThanOrEqualTo(100).allMatch(place -> place.count() == 65_536 + number(place));
@@ -44,7 +44,7 @@ class RtpStreamTest {
         send(0, 9, i -> 20L * i);
         RtpHeader afterPause = new RtpHeader(false, false, 111, 10, 90 * 960, 7);
 
-        stream.offer(new RtpPacket(afterPause, new byte[0], 1800 * MS), aired(9, 1500));
+        stream.offer(new RtpPacket(afterPause, new byte[0], 1800 * MS), aired(9, 1500), 0, places::add);
 
         assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
     }
@@ -52,7 +52,7 @@ class RtpStreamTest {
     @Test
     void aSourceThatBeginsBehindTheBrokersIsCountedAboveThemFromItsFirstPacket() {
         for (int i = 0; i < 10; i++) {
-            stream.offer(packet(i, 20L * i), aired(20_000, 200));
+            stream.offer(packet(i, 20L * i), aired(20_000, 200), 0, places::add);
         }
 
         assertThat(places).hasSize(10).allMatch(place -> place.count() == 2 * 65_536 + number(place));
@@ -106,7 +106,7 @@ class RtpStreamTest {
 
     private void send(int from, int to, IntToLongFunction arrivalMs) {
         for (int i = from; i < to; i++) {
-            stream.offer(packet(i, arrivalMs.applyAsLong(i)), null);
+            stream.offer(packet(i, arrivalMs.applyAsLong(i)), null, 0, places::add);
         }
     }
 

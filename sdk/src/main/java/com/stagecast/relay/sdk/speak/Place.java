@@ -21,6 +21,8 @@ final class Place {
     private boolean keptOut;
     private @Nullable Aired aired;
     private long airedNs;
+    private long missedNs;
+    private long watchedUntilNs;
 
     /** What one lane's broker last said. */
     private static final class Word {
@@ -49,13 +51,25 @@ final class Place {
         return aired;
     }
 
+    /**
+     * For how long a twin could have been aired, and was not. Time without the floor or without a word from the brokers
+     * does not count, for that silence is not the twin's.
+     */
+    long missedNs() {
+        return missedNs;
+    }
+
     /** A broker that has yet to answer may object. */
     void onNewBroker(int lane, long nowNs) {
         words[lane].live = false;
         words[lane].objectsUntilNs = nowNs + OBJECTION_NS;
     }
 
-    void onNewSession(int lane, long nowNs) {
+    void onNewSession(int lane, boolean isOtherLaneUp, long nowNs) {
+        if (!isOtherLaneUp && base != 0) {
+            missedNs = 0;
+            watchedUntilNs = nowNs + HEAD_START_NS;
+        }
         words[lane].newUntilNs = keptOut ? nowNs + HEAD_START_NS : Long.MIN_VALUE;
     }
 
@@ -64,7 +78,12 @@ final class Place {
         return !live && (nowNs < words[1 - lane].objectsUntilNs || nowNs < words[lane].newUntilNs);
     }
 
-    void onStatus(int lane, SpeakMessage.Status status, boolean isOtherLaneUp, long nowNs) {
+    /** {@code pingEveryNs} is the most time that one status can speak for. */
+    void onStatus(int lane, SpeakMessage.Status status, boolean isOtherLaneUp, long pingEveryNs, long nowNs) {
+        if (status.leased()) {
+            missedNs = status.grant() == 0 ? 0 : missedNs + Math.min(pingEveryNs, Math.max(0, nowNs - watchedUntilNs));
+            watchedUntilNs = Math.max(watchedUntilNs, nowNs);
+        }
         words[lane].live = status.base() != 0;
         words[lane].objectsUntilNs = status.keptOut() ? nowNs + OBJECTION_NS : Long.MIN_VALUE;
         live = words[lane].live || (isOtherLaneUp && words[1 - lane].live);
@@ -78,6 +97,7 @@ final class Place {
         if (count > (aired == null ? -1 : aired.count())) {
             aired = new Aired(count, status.highestMediaUs(), 0);
             airedNs = nowNs;
+            missedNs = 0;
         } else if (aired != null) {
             aired = new Aired(aired.count(), aired.mediaUs(), nowNs - airedNs);
         }

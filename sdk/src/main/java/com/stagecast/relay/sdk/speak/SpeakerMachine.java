@@ -107,6 +107,11 @@ public final class SpeakerMachine implements Machine {
         return place.aired();
     }
 
+    /** For how long a twin could have been aired, and was not. */
+    public long missedNs() {
+        return place.missedNs();
+    }
+
     /** In place of {@link #send}, for a frame that is withheld while {@link #aired} moves on. That is then watched closely. */
     public void holdBack() {
         pingAtNs = holdsBack ? pingAtNs : 0;
@@ -194,8 +199,7 @@ public final class SpeakerMachine implements Machine {
             // A yielding source is weighed against its twins by its pings, and one that is due at once has news.
             boolean quiet = !yields && pingAtNs != 0 && spokenUs <= QUIET_US;
             spokenUs = 0;
-            boolean waits = isPlaced() ? !idle && (holdsBack || isYielding()) : yields && room != 0;
-            pingAtNs = now + (waits ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS);
+            pingAtNs = now + pingIntervalNs();
             for (int lane = 0; lane < lines.size(); lane++) {
                 lines.get(lane).ping(out, place.base(), idle, yields && place.defers(lane, now), quiet);
             }
@@ -218,6 +222,11 @@ public final class SpeakerMachine implements Machine {
         next = Math.min(
                 next, search.onTick(!lines.get(0).isCurrent() && !lines.get(1).isCurrent()));
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
+    }
+
+    private long pingIntervalNs() {
+        boolean waits = isPlaced() ? !idle && (holdsBack || isYielding()) : yields && room != 0;
+        return waits ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS;
     }
 
     /** Whether the brokers have said if it is this source or another that is heard. */
@@ -243,7 +252,7 @@ public final class SpeakerMachine implements Machine {
                         place.base(),
                         yields && !place.isLive(),
                         fits ? 0 : bytes.length),
-                () -> place.onNewSession(lane, env.nowNs()));
+                () -> place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs()));
     }
 
     private void onMessage(BrokerLine line, @Nullable Reader in) {
@@ -285,7 +294,7 @@ public final class SpeakerMachine implements Machine {
         pass = status.pass();
         long base = place.base();
         boolean deferred = yields && place.defers(1 - lane, env.nowNs());
-        place.onStatus(lane, status, other.isUp(), env.nowNs());
+        place.onStatus(lane, status, other.isUp(), pingIntervalNs(), env.nowNs());
         if (place.base() > base || (deferred && !place.defers(1 - lane, env.nowNs()))) {
             pingAtNs = 0; // the other broker must hear of it
         }

@@ -30,7 +30,6 @@ class RandomSourcesTest {
     private Random random;
     private List<Studio.Encoder> encoders;
     private Studio.App app;
-    private boolean oneSsrc;
 
     private enum Step {
         ON_AIR_FAILS,
@@ -54,7 +53,7 @@ class RandomSourcesTest {
     void theHolderIsHeard(long seed) throws Exception {
         studio = new Studio(seed);
         random = new Random(seed);
-        oneSsrc = seed % 3 == 0;
+        boolean oneSsrc = seed % 3 == 0;
         Studio.Encoder first = studio.new Encoder('A', 1, 1);
         studio.run(1000);
         encoders = List.of(first, studio.new Encoder('B', 2, oneSsrc ? 1 : 2));
@@ -108,7 +107,6 @@ class RandomSourcesTest {
             case CLOCK_STEPS ->
                 studio.cluster.node(broker.name()).process().stepWallClock(random.nextInt(-900_000, 900_000));
             case BOTH_BROKERS_RESTART -> {
-                stays = !oneSsrc || app != null; // encoders that share an SSRC cannot tell whose the silence was
                 studio.restart(studio.nodes(Role.BROKER));
                 studio.run(SETTLE_MS);
                 sinceNs = studio.now();

@@ -3,6 +3,7 @@ package com.stagecast.relay.system.web;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of the holder's sources is heard, and that one is. */
@@ -114,6 +116,57 @@ class SourcesTest {
         assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false"})
+    void anEncoderThatStopsRegistersAgainAndRestartsLosesNothing(int server, boolean deletes) {
+        Studio.Encoder first = studio.new Encoder('A', 1, 1234);
+        studio.run(1000);
+        first.on = false;
+        if (deletes) {
+            first.registration.close();
+        }
+
+        assertHeardWhole(register(server));
+    }
+
+    @Test
+    void anEncoderThatRegistersAgainJustBeforeItRestartsLosesNothing() {
+        Studio.Encoder first = studio.new Encoder('A', 1, 1234);
+        studio.run(1000);
+        Studio.Encoder second = register(1);
+        first.on = false;
+
+        assertHeardWhole(second);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"floor", "pause", "restart"})
+    void encodersWithOneSsrcKeepTheirPlacesThroughASilenceThatIsNotTheirs(String away) {
+        studio.new Encoder('A', 1, 1234);
+        studio.run(1007);
+        studio.new Encoder('B', 2, 1234);
+        List<Node> brokers = studio.nodes(Role.BROKER);
+
+        for (int round = 0; round < 4; round++) {
+            studio.run(3003);
+            if (away.equals("floor")) {
+                studio.cluster.ok(new Write.GrantFloor("final", "guest"));
+                studio.run(1000);
+                studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+            } else if (away.equals("pause")) {
+                brokers.forEach(studio.cluster.fleet()::pause);
+                studio.run(300 + 250 * round);
+                brokers.forEach(studio.cluster.fleet()::resume);
+            } else {
+                studio.restart(brokers);
+            }
+        }
+        studio.run(4000);
+
+        assertThat(studio.sourcesSince(0)).isEqualTo("A");
+        assertThat(studio.gapMsSince(studio.now() - 500 * MS)).isLessThan(100);
+    }
+
     @Test
     void aBackupThatKeepsCrashingDoesNotPushOutTheSourceOnAir() {
         Studio.Encoder main = studio.new Encoder('A', 1, 1);
@@ -165,6 +218,22 @@ class SourcesTest {
         assertThat(studio.sourcesSince(sinceNs)).isEqualTo("SB");
         assertThat(studio.sourcesSince(studio.now() - 2500 * MS)).isEqualTo("S");
         assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
+    }
+
+    /** An encoder that has yet to send, and whose registration has just been answered. */
+    private Studio.Encoder register(int server) {
+        Studio.Encoder encoder = studio.new Encoder('B', server, 1234, false);
+        assertThat(studio.cluster.world().runUntil(() -> encoder.registration != null, 500 * MS))
+                .isTrue();
+        return encoder;
+    }
+
+    private void assertHeardWhole(Studio.Encoder encoder) {
+        encoder.on = true;
+        studio.run(1000);
+        encoder.on = false;
+        studio.run(500);
+        assertThat(studio.framesOf(encoder.name)).isEqualTo(encoder.sent);
     }
 
     private void speakThroughAFastClock() {

@@ -52,7 +52,9 @@ final class Studio {
     final class Encoder implements Client {
         final char name;
         final Node node;
-        boolean on = true;
+        boolean on;
+        Session registration;
+        int sent;
         Reason ended;
 
         private final SimProcess process = cluster.client();
@@ -61,6 +63,11 @@ final class Studio {
         private int timestamp;
 
         Encoder(char name, int server, int ssrc) {
+            this(name, server, ssrc, true);
+        }
+
+        Encoder(char name, int server, int ssrc, boolean on) {
+            this.on = on;
             this.name = name;
             this.ssrc = ssrc;
             node = cluster.nodes(Role.VOICE).get(server).node();
@@ -79,6 +86,7 @@ final class Studio {
             new RtpHeader(false, false, 111, sequence++ & 0xffff, timestamp += 960, ssrc).write(packet);
             packet.raw(payload(name));
             if (on) {
+                sent++;
                 Address to = node.address().withPort(node.address().port() + RtpPort.OFFSET);
                 process.post(() -> process.send(to, packet.array(), packet.length()));
             }
@@ -86,7 +94,9 @@ final class Studio {
         }
 
         @Override
-        public void onOpened(Session session, String text) {}
+        public void onOpened(Session session, String text) {
+            registration = session;
+        }
 
         @Override
         public void onEnded(Reason reason, int retryMs) {
@@ -170,6 +180,10 @@ final class Studio {
                 .map(frame -> String.valueOf(frame.source()))
                 .distinct()
                 .collect(Collectors.joining());
+    }
+
+    long framesOf(char source) {
+        return heard.stream().filter(frame -> frame.source() == source).count();
     }
 
     /** The longest silence between then and now. */
