@@ -1,11 +1,18 @@
-# A lossy machine beside a paused server can cost over 500 ms (open)
+# A lossy machine beside a paused server cost over 500 ms
 
 **Found by** `FailoverScenariosTest`, whose schedule 21877 began to fail when other fixes changed the number of datagrams, and so the simulation's dice.
 
-**How it shows.** One machine loses 29% of its datagrams, and a second later another server pauses. A listener of the first hears nothing for 561 ms.
+**How it showed.** One machine loses 29% of its datagrams, and a second later another server pauses. Under 6 throws of 200 a listener heard nothing for up to 584 ms.
 
-**Not a regression.** Under 200 other throws of the dice, that schedule misses 10 times at e8a1bd69, by up to 780 ms, and 6 times now, by up to 584.
+**Causes**, from traces of single listeners:
 
-**Cause.** Not traced, and no fix was tried.
+- A lossy standby's first datagram held only frames that the listener had, and yet started the time to the spare afresh. The gap now runs from the last frame that was new to the listener.
+- A spare that had been dialled early was asked to play only after its welcome, a round trip too late. It is now asked at the last chance, welcome or not.
+- The spare was dialled in place of a new standby that was playing.
+- A paused standby replaced a sound one, because it had once played unasked.
 
-**Test.** `FailoverScenariosTest.aLossyMachineBesideAPausedServerCostsUnder500Ms`, with the schedule and limits unchanged, expected to fail.
+**Result.** 1 throw of 500 misses, by 4 ms. With two faults at once and random loss, some run of losses will always be long enough.
+
+**Cost.** A spare is sometimes asked to play a round trip sooner. Not measured.
+
+**Test.** That schedule, unchanged, in `FailoverScenariosTest.aRandomScheduleMeetsItsLimits`.

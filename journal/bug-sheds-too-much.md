@@ -1,10 +1,16 @@
-# A server that is short of CPU sometimes sheds more than it must (open)
+# A server that was short of CPU sometimes shed more than it had to
 
 **Found by** a test in `NearCapacityTest`, which began to fail when other fixes changed the simulation's dice.
 
-**How it shows.** A server with 5% too little CPU, and frames too large to bundle further, usually delivers 126 to 129 frames of 150. Under one throw of twelve, all of its listeners get about 117.
-The test was written for far listeners, who do no worse than the rest.
+**How it showed.** A server with 5% too little CPU, and frames too large to bundle further, usually delivers 126 to 129 frames of 150. Now and then all of its listeners got about 117.
 
-**Cause.** Not traced. The figures fit a controller that stays a step too high. No fix was tried, and the rate at e8a1bd69 was not measured.
+**Cause.** Waves that had bunched together during the overload stayed so, since nothing staggers them while frames are shed. The last of a bunch waited 43 ms, which the controller took for a growing backlog.
+A late wave also sent what did not fit its datagram in a second, nearly empty one.
 
-**Test.** `NearCapacityTest.aServerThatStaysBehindShedsNoMoreThanItMust` has the old workload and limit, and is expected to fail. A new one beside it compares the far listener with the others.
+**Fix.** While frames are shed, a late wave starts afresh from its newest bundle, which moves it out of the bunch. What is left over waits for a full bundle, or for its deadline.
+
+**Tried.** The second change alone: 4 throws of 60 still missed. With both, 80 of 80 deliver over 124.
+
+**Cost.** A late wave loses up to three more frames, once.
+
+**Test.** `NearCapacityTest.aServerThatStaysBehindShedsNoMoreThanItMust`, unchanged.

@@ -163,7 +163,9 @@ final class Broadcast {
         long promiseNs = promiseNs(nowNs);
         wave.dueNs = nowNs + promiseNs;
         long owed = Math.clamp(wave.next, backlog.start(), end);
-        long from = pace.sheds() ? Math.max(owed, end - pace.kept()) : owed;
+        // One that is late starts afresh from its newest bundle, so waves that have bunched together come apart.
+        int most = Pace.isLate(nowNs - wave.queuedNs) ? bundle() : pace.kept();
+        long from = pace.sheds() ? Math.max(owed, end - most) : owed;
         int repeats = pace.sheds() || pace.isBusy() || wave.skips || isLull(nowNs) ? 0 : wave.repeats;
         // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
         writeHead(wave.standsBy(), promiseNs, from, from <= owed && !wave.skips, nowNs);
@@ -171,8 +173,12 @@ final class Broadcast {
         if (next > from) {
             advance(wave, next, from - owed, next - from);
         }
-        if (wave.next < end && from < end) { // what has expired is not owed
+        if (wave.next >= end || from >= end) { // what has expired is not owed
+            return;
+        } else if (end - wave.next >= bundle()) {
             fanOut.enqueue(wave, Math.max(wave.queuedNs, backlog.addedNs(wave.next)));
+        } else { // A datagram that is not full would make a late server later.
+            wave.dueNs = Math.min(wave.dueNs, backlog.addedNs(wave.next) + holdNs());
         }
     }
 

@@ -96,11 +96,15 @@ final class Backups {
             return;
         }
         boolean answered = next.keys() != null;
+        boolean isBetter = answered
+                && !next.isInDoubt(nowNs)
+                && ((next.isUnasked() && next.heard.isPlaying(nowNs)) || standby.isInDoubt(nowNs));
         if (!hearsServer && !plays(next, nowNs) && nowNs - Timing.MAX_AGE_NS < nextAnsweredNs) {
-            next.hurry(nowNs);
+            next.hurry(
+                    server == null ? Long.MAX_VALUE : lastToPlay(server).heard.lastChanceNs(), nowNs);
         } else if (!answered && !next.isInDoubt(nowNs)) {
             return;
-        } else if (nextIsSpare && hearsServer && !(answered && (next.isUnasked() || standby.isInDoubt(nowNs)))) {
+        } else if (nextIsSpare && hearsServer && !isBetter) {
             Line.hangUp(next);
             next = null;
         } else if (answered && (hearsServer || !nextIsSpare)) {
@@ -125,9 +129,10 @@ final class Backups {
         }
         long silentAtNs = ifUntried(silentAtNs(lastToPlay(server)));
         // A second hello to one server must not race the first, which would end its session.
-        return spare.name().equals(standby.server())
+        long atNs = spare.name().equals(standby.server())
                 ? Math.max(silentAtNs, standby.doubtAtNs())
                 : Math.min(silentAtNs, ifUntried(standby.doubtAtNs()));
+        return next == null ? atNs : Math.max(atNs, silentAtNs(next)); // it would replace one that plays
     }
 
     Reply.@Nullable Neighbour trySpare(long nowNs) {

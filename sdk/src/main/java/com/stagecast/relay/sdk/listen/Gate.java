@@ -42,6 +42,8 @@ final class Gate {
     private final Sequencer sequencer = new Sequencer();
     private final Repair repair = new Repair(jam);
     private Mark tooOld = Mark.NONE; // the last frame that came too late, and so is not waited for
+    private Mark newest = Mark.NONE; // of the frames that came in time
+    private long newestNs;
     private long announcedUntilNs;
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long lossyUntilNs;
@@ -228,11 +230,16 @@ final class Gate {
             Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
         Mark place = Mark.of(frame);
         boolean news = place.isAfter(from.heard.seen);
+        boolean isTooOld = frame.isTooOld(nowNs + HAND_OVER_NS);
+        if (!isTooOld && place.isAfter(newest)) {
+            newest = place;
+            newestNs = nowNs;
+        }
         if (news) {
             from.heard.seen = place;
-            from.heard.onNewFrame(frame.captureNs(), nowNs);
+            from.heard.onNewFrame(frame.captureNs(), newestNs, nowNs);
         }
-        if (frame.isTooOld(nowNs + HAND_OVER_NS)) {
+        if (isTooOld) {
             tooOld = news ? place : tooOld;
             late += news ? 1 : 0;
             if (news && !head.busy() && from.clock.bestRttNs() > LOOSE_CLOCK_NS) {

@@ -209,8 +209,12 @@ final class Line implements Failover.Standby {
         repeatAtNs = 0;
     }
 
-    /** For a standby that is needed as it is dialled: repeats its hello while that is young, and then asks for cover. */
-    void hurry(long nowNs) {
+    /**
+     * For a standby that is needed as it is dialled: repeats its hello while that is young, and then asks for cover.
+     *
+     * @param askByNs from then on it is asked even before it has answered
+     */
+    void hurry(long askByNs, long nowNs) {
         if (nowNs - hurriedNs < Math.max(Covers.STEADILY_NS, jam.waitNs(nowNs))) {
             return;
         }
@@ -220,6 +224,9 @@ final class Line implements Failover.Standby {
         } else if (nowNs - dialedNs < Timing.MAX_AGE_NS) {
             repeatAtNs = 0;
             dialer.hurry();
+            if (nowNs >= askByNs) {
+                cover(Mark.NONE);
+            }
         }
     }
 

@@ -44,6 +44,7 @@ final class Reception {
     private long holdNs;
     private long ageNs;
     private long newFrameNs;
+    private long gapSinceNs;
     private long missedNs;
     private long flawedUntilNs;
     private long quickestNs = Long.MAX_VALUE;
@@ -188,10 +189,15 @@ final class Reception {
         lostShare -= lostShare * Math.min(Math.max(1, came), LOSS_FRAMES) / LOSS_FRAMES;
     }
 
-    /** It has sent a frame that it had not sent before. */
-    void onNewFrame(long captureNs, long nowNs) {
+    /**
+     * It has sent a frame that it had not sent before.
+     *
+     * @param newestNs when the listener last got a newer frame than it had, from any server
+     */
+    void onNewFrame(long captureNs, long newestNs, long nowNs) {
         ageNs = nowNs - captureNs;
         newFrameNs = nowNs;
+        gapSinceNs = newestNs;
     }
 
     /**
@@ -221,11 +227,12 @@ final class Reception {
             long wantedNs = unsteady || busy ? LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
             long leastNs = (head.lull() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
-            // In speech the gap runs from the last new frame: a beacon or a late answer does not start it afresh.
-            long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - newFrameNs);
+            // In speech the gap runs from the last new frame: a beacon, a copy or a late answer does not start it
+            // afresh.
+            long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - gapSinceNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
-            if (feedAlive) { // where datagrams are lost, a beacon in speech buys no time
-                boolean mayOwe = lossy && !head.lull() && newFrameNs != nowNs;
+            if (feedAlive) { // copies buy no time, nor does a beacon in speech where datagrams are lost
+                boolean mayOwe = !head.lull() && gapSinceNs != nowNs && (lossy || newFrameNs == nowNs);
                 lastChanceNs = Math.max(nowNs + detourNs, mayOwe ? lastChanceNs : promisedByNs);
             }
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;

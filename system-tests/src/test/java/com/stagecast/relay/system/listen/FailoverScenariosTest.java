@@ -6,10 +6,8 @@ import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,17 +47,10 @@ class FailoverScenariosTest {
     @ValueSource(
             ints = {
                 3, 222, 399, 431, 947, 1444, 2049, 2721, 3011, 3145, 3290, 3476, 5029, 5481, 9563, 10013, 20173, 20446,
-                21866, 25695, 31817
+                21866, 21877, 25695, 31817
             })
     void aRandomScheduleMeetsItsLimits(int seed) {
         assertPasses(Scenario.parse(RandomLosses.toToml(seed)));
-    }
-
-    /** This one misses under about one throw of the simulation's dice in twenty-five. When it passes, it belongs above. */
-    @Test
-    @KnownIssue("ordinary_gap_ms is")
-    void aLossyMachineBesideAPausedServerCostsUnder500Ms() {
-        assertPasses(Scenario.parse(RandomLosses.toToml(21877)));
     }
 
     private static void assertPasses(Scenario scenario) {

@@ -10,7 +10,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -193,9 +192,7 @@ class NearCapacityTest {
                 .isGreaterThan(near.getMax() - 6);
     }
 
-    /** It sheds more under about one throw of the simulation's dice in twelve. When this passes, drop the mark. */
     @Test
-    @KnownIssue("of 150")
     void aServerThatStaysBehindShedsNoMoreThanItMust() {
         assertThat(behindWithLargeFrames().phones.getFirst().played)
                 .as("of 150")
