@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.directory;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * A listener's assignment to this cell. It is listed while it has a holder or a bid.
@@ -67,7 +68,7 @@ public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep,
         if (!holders.isEmpty() && generation() == settled) {
             return holders.getLast().server();
         }
-        return isListed() ? claimants().getLast().server() : "";
+        return isListed() ? claimant(claimCount() - 1).server() : "";
     }
 
     /** The generation of its presence events. It never falls, since their readers keep the highest. */
@@ -79,44 +80,84 @@ public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep,
         return Math.max(settled, contest.latest());
     }
 
-    List<Tenure> claimants() {
-        return contest.bids().isEmpty()
-                ? holders
-                : Stream.concat(holders.stream(), contest.bids().stream().map(Bid::tenure))
-                        .toList();
+    int claimCount() {
+        return holders.size() + contest.bids().size();
     }
 
-    /** Whose claims are below a generation. */
-    List<Tenure> claimantsBelow(long generation) {
-        return Stream.concat(
-                        holders.stream().filter(_ -> settled < generation),
-                        contest.bids().stream()
-                                .filter(bid -> bid.generation() < generation)
-                                .map(Bid::tenure))
-                .distinct()
-                .toList();
+    /** Who made one of its claims: the holders' come first. A stampede goes through these a million times. */
+    Tenure claimant(int index) {
+        return index < holders.size()
+                ? holders.get(index)
+                : contest.bids().get(index - holders.size()).tenure();
+    }
+
+    boolean isClaimedBy(Predicate<Tenure> tenure) {
+        for (int i = 0; i < claimCount(); i++) {
+            if (tenure.test(claimant(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Adds its claims to their tenures' counts, or with -1 takes them off. */
+    void count(int change) {
+        for (int i = 0; i < claimCount(); i++) {
+            claimant(i).claims += change;
+        }
+    }
+
+    /** Visits once each tenure that has a claim below a generation. */
+    void forEachClaimantBelow(long generation, Consumer<Tenure> action) {
+        boolean holdersToo = settled < generation;
+        for (int i = 0; holdersToo && i < holders.size(); i++) {
+            action.accept(holders.get(i));
+        }
+        for (int i = 0; i < contest.bids().size(); i++) {
+            Bid bid = contest.bids().get(i);
+            if (bid.generation() < generation && !(holdersToo && holders.contains(bid.tenure()))) {
+                action.accept(bid.tenure());
+            }
+        }
     }
 
     /** With a tenure's claims in place of those that it had. */
     Assignment staked(Tenure tenure, Seat.Stake stake) {
         long held = stake.bid() == settled && holders.contains(tenure) ? Math.max(settled, stake.held()) : stake.held();
         long floor = Math.max(settled, held);
-        List<Tenure> holding = new ArrayList<>(floor == settled ? holders : List.of());
-        List<Bid> bids = new ArrayList<>(contest.bids());
-        bids.removeIf(bid -> bid.tenure() == tenure || bid.generation() < floor);
-        if (held < floor) {
-            holding.remove(tenure);
-        } else if (!holding.contains(tenure)) {
-            holding.add(tenure);
-        }
-        if (stake.bid() >= floor && stake.bid() > held) {
-            bids.add(new Bid(tenure, stake.bid()));
-            bids.sort(Comparator.comparingLong(Bid::generation));
-        }
+        Bid bid = stake.bid() >= floor && stake.bid() > held ? new Bid(tenure, stake.bid()) : null;
         return with(
                 floor,
-                holding,
-                new Contest(bids, Math.max(latest(), stake.highest()), Math.max(mark(), stake.highest())));
+                floor > settled ? tenure.alone : holdersWith(tenure, held == floor),
+                new Contest(
+                        bidsWith(tenure, bid, floor),
+                        Math.max(latest(), stake.highest()),
+                        Math.max(mark(), stake.highest())));
+    }
+
+    private List<Tenure> holdersWith(Tenure tenure, boolean holds) {
+        if (holders.contains(tenure) == holds) {
+            return holders;
+        }
+        List<Tenure> holding = new ArrayList<>(holders);
+        if (!holding.remove(tenure)) {
+            holding.add(tenure);
+        }
+        return holding;
+    }
+
+    private List<Bid> bidsWith(Tenure tenure, @Nullable Bid own, long floor) {
+        List<Bid> before = contest.bids();
+        if (before.isEmpty() || (before.size() == 1 && before.getFirst().tenure() == tenure)) {
+            return own == null ? List.of() : List.of(own);
+        }
+        List<Bid> bids = new ArrayList<>(before);
+        bids.removeIf(bid -> bid.tenure() == tenure || bid.generation() < floor);
+        if (own != null) {
+            bids.add(own);
+            bids.sort(Comparator.comparingLong(Bid::generation));
+        }
+        return bids;
     }
 
     Assignment without(Predicate<Tenure> leaves) {

@@ -30,7 +30,7 @@ final class Audience {
     private final NavigableSet<String> listed = new TreeSet<>();
 
     private final SequencedMap<String, Assignment> lapsed = new LinkedHashMap<>(); // oldest first
-    private final Map<String, Assignment> shared = new TreeMap<>();
+    private final Map<String, Assignment> shared = new HashMap<>();
 
     private long weight;
 
@@ -42,9 +42,9 @@ final class Audience {
     void put(String participant, Assignment assignment) {
         Assignment before = assignments.put(participant, assignment);
         weight += before == null ? Weight.ofAssignment(participant) : 0;
-        if (assignment.claimants().size() > 1) {
+        if (assignment.claimCount() > 1) {
             shared.put(participant, assignment);
-        } else {
+        } else if (before != null && before.claimCount() > 1) {
             shared.remove(participant);
         }
         if (!assignment.isListed()) {
@@ -86,7 +86,7 @@ final class Audience {
     SequencedMap<String, Assignment> heldBy(Predicate<Tenure> holder) {
         SequencedMap<String, Assignment> found = new TreeMap<>();
         assignments.forEach((participant, assignment) -> {
-            if (assignment.claimants().stream().anyMatch(holder)) {
+            if (assignment.isClaimedBy(holder)) {
                 found.put(participant, assignment);
             }
         });
@@ -106,7 +106,7 @@ final class Audience {
 
     /** Takes every claim off its holder's count. */
     void end() {
-        assignments.values().forEach(each -> each.claimants().forEach(holder -> holder.claims--));
+        assignments.values().forEach(each -> each.count(-1));
     }
 
     /** A copy that another thread may sort and write out, which takes many times longer than making it. */

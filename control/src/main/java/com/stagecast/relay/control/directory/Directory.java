@@ -130,7 +130,9 @@ public final class Directory implements ReplicatedState {
         tenures.forEach((server, tenure) -> counts.put(server, tenure.claims));
         rooms.values()
                 .forEach(audience -> audience.shared().values().forEach(assignment -> {
-                    assignment.claimants().forEach(each -> counts.merge(each.server(), -1, Integer::sum));
+                    for (int i = 0; i < assignment.claimCount(); i++) {
+                        counts.merge(assignment.claimant(i).server(), -1, Integer::sum);
+                    }
                     counts.merge(assignment.server(), 1, Integer::sum);
                 }));
         return counts;
@@ -263,6 +265,9 @@ public final class Directory implements ReplicatedState {
         Seat seat = asked.seat();
         tenure.replaced.remove(seat);
         Assignment before = assignment(seat);
+        if (before != null && asked.highest() == 0 && !before.isClaimedBy(each -> each == tenure)) {
+            return; // It gives up a seat that was taken from it.
+        }
         if (before != null) {
             Assignment after = before.staked(tenure, asked);
             tellRivals(tenure, asked, before, after);
@@ -279,14 +284,14 @@ public final class Directory implements ReplicatedState {
 
     private void tellRivals(Tenure tenure, Seat.Stake asked, Assignment before, Assignment after) {
         Seat seat = asked.seat();
-        for (Tenure loser : before.claimantsBelow(after.settled())) {
+        before.forEachClaimantBelow(after.settled(), loser -> {
             if (loser != tenure) {
                 loser.replaced.put(seat, after.settled());
                 watcher.onReplaced(loser, seat.at(after.settled()));
             }
-        }
+        });
         if (asked.bid() > before.latest()) {
-            after.claimantsBelow(asked.bid()).forEach(each -> watcher.onContested(each, seat.at(asked.bid())));
+            after.forEachClaimantBelow(asked.bid(), each -> watcher.onContested(each, seat.at(asked.bid())));
         }
     }
 
@@ -299,8 +304,8 @@ public final class Directory implements ReplicatedState {
 
     /** It is news to the application if a listener came, came anew, or went. */
     private void store(Seat seat, Assignment before, Assignment after) {
-        before.claimants().forEach(holder -> holder.claims--);
-        after.claimants().forEach(holder -> holder.claims++);
+        before.count(-1);
+        after.count(1);
         int change = Boolean.compare(after.isListed(), before.isListed());
         listed += change;
         rooms.computeIfAbsent(seat.room(), _ -> new Audience())

@@ -176,7 +176,7 @@ class DirectoryTest implements Directory.Watcher {
             assertThat(directory.listedCount()).isEqualTo(listed.size());
             assertThat(directory.tenures().stream().mapToInt(Tenure::claims).sum())
                     .isEqualTo(listed.stream()
-                            .mapToInt(each -> each.claimants().size())
+                            .mapToInt(each -> each.claimCount())
                             .sum());
         }
     }
