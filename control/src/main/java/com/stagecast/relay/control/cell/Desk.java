@@ -29,6 +29,7 @@ final class Desk {
     private final Env env;
     private final Directory directory;
     private final Committer committer;
+    private final Lookout lookout;
     private final LongSupplier mostWeight;
     private final Set<Request> submitted = new HashSet<>();
     private final Map<String, List<Seat.At>> oldestNotices = new HashMap<>();
@@ -42,7 +43,8 @@ final class Desk {
         }
     }
 
-    Desk(Env env, Directory directory, Committer committer, LongSupplier mostWeight) {
+    Desk(Env env, Directory directory, Committer committer, Lookout lookout, LongSupplier mostWeight) {
+        this.lookout = lookout;
         this.mostWeight = mostWeight;
         this.env = env;
         this.directory = directory;
@@ -70,7 +72,7 @@ final class Desk {
 
     void announce(Link server) {
         Tenure tenure = directory.tenure(server.node());
-        send(server, new DirectoryMessage.Leading(tenure == null ? 0 : tenure.id()));
+        send(server, new DirectoryMessage.Leading(tenure == null ? 0 : tenure.id(), lookout.recordedNs() / 1000));
     }
 
     private void onHeartbeat(Link server) {

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Heartbeat;
 import com.stagecast.relay.core.directory.DirectoryMessage.Sighting;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
@@ -37,11 +38,14 @@ final class Lookout {
     private final Mesh mesh;
     private final String cell;
     private final Directory directory;
-    private final Map<String, Dated<Heartbeat>> heartbeats = new HashMap<>();
-    private final Map<Witness, Dated<Sighting>> sightings = new HashMap<>();
+    private final Map<String, Beat> heartbeats = new HashMap<>();
+    private final Map<Witness, Dated> sightings = new HashMap<>();
     private final Writer out = new Writer();
 
-    private record Dated<T>(T word, long atNs) {}
+    private record Dated(Sighting word, long atNs) {}
+
+    /** Both times are on this member's clock. */
+    private record Beat(Heartbeat word, long atNs, long recordedNs) {}
 
     private record Witness(String bridge, String server) {}
 
@@ -52,13 +56,26 @@ final class Lookout {
         this.directory = directory;
     }
 
-    void onHeartbeat(String server, Heartbeat heartbeat) {
-        heartbeats.put(server, new Dated<>(heartbeat, env.nowNs()));
+    void onHeartbeat(Link server, Heartbeat heartbeat) {
+        long recordedNs = server.clock().earliestLocalNs(heartbeat.recordedUs(), env.nowNs());
+        heartbeats.put(server.node(), new Beat(heartbeat, env.nowNs(), recordedNs));
+    }
+
+    /** Whoever moved to a live server of the cell before this time is on record there. */
+    long recordedNs() {
+        long earliestNs = env.nowNs();
+        for (Map.Entry<String, Beat> each : heartbeats.entrySet()) {
+            Beat last = each.getValue();
+            if (env.nowNs() - last.atNs() < MISSED_AFTER_NS || !seemsDead(each.getKey())) {
+                earliestNs = Math.min(earliestNs, last.recordedNs());
+            }
+        }
+        return earliestNs;
     }
 
     void onSighting(String bridge, Sighting sighting) {
         if (mesh.catalog().node(sighting.server()) != null) {
-            sightings.put(new Witness(bridge, sighting.server()), new Dated<>(sighting, env.nowNs()));
+            sightings.put(new Witness(bridge, sighting.server()), new Dated(sighting, env.nowNs()));
         }
     }
 
@@ -72,7 +89,7 @@ final class Lookout {
     }
 
     Vitals vitals(String server) {
-        Dated<Heartbeat> last = heartbeats.get(server);
+        Beat last = heartbeats.get(server);
         return last == null ? Vitals.UNKNOWN : last.word().vitals();
     }
 
@@ -87,7 +104,9 @@ final class Lookout {
     boolean isCurrent() {
         return names(Role.VOICE)
                 .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
-                        ? isOnRecord(server) && vitals(server).strayPeers() == 0
+                        ? isOnRecord(server)
+                                && keepsUp(server)
+                                && vitals(server).strayPeers() == 0
                         : seemsDead(server) && !hasGhosts(server));
     }
 
@@ -105,6 +124,10 @@ final class Lookout {
         return (tenure != null && tenure.id() == last.tenure()) || (!last.hasClaims() && claims(server) == 0);
     }
 
+    private boolean keepsUp(String server) {
+        return env.nowNs() - Objects.requireNonNull(heartbeats.get(server)).recordedNs() < DirectoryMessage.MAX_LAG_NS;
+    }
+
     private boolean hasGhosts(String server) {
         return claims(server) > 0 && silentNs(server) > CLAIMS_END_NS;
     }
@@ -115,12 +138,12 @@ final class Lookout {
     }
 
     private boolean says(String bridge, String server, boolean seen) {
-        Dated<Sighting> last = sightings.get(new Witness(bridge, server));
+        Dated last = sightings.get(new Witness(bridge, server));
         return last != null && last.word().seen() == seen;
     }
 
     private long silentNs(String server) {
-        Dated<Heartbeat> last = heartbeats.get(server);
+        Beat last = heartbeats.get(server);
         return last == null ? Long.MAX_VALUE : env.nowNs() - last.atNs();
     }
 

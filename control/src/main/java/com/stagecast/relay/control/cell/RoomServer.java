@@ -90,13 +90,14 @@ public final class RoomServer implements Machine, CellRecords {
         });
         log = opener.open(directory);
         committer = new Committer(env, log);
+        lookout = new Lookout(context, mesh, directory);
         desk = new Desk(
                 env,
                 directory,
                 committer,
+                lookout,
                 () -> Capacity.forAssignments(context.self(), context.heapBytes(), mesh.catalog()));
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
-        lookout = new Lookout(context, mesh, directory);
         formerHolders = new FormerHolders(directory);
         upkeep = new Upkeep(
                 directory, mesh.catalog(), committer, lookout, server -> stewardship.isCutOff(VOICE_SERVERS, server));
@@ -225,7 +226,7 @@ public final class RoomServer implements Machine, CellRecords {
         }
         upkeep.onHeard(from.node());
         if (message instanceof DirectoryMessage.Heartbeat heartbeat) {
-            lookout.onHeartbeat(from.node(), heartbeat);
+            lookout.onHeartbeat(from, heartbeat);
         }
         if (log.isLeader()) {
             desk.onMessage(from, message);

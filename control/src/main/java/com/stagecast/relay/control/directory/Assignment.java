@@ -1,7 +1,5 @@
 package com.stagecast.relay.control.directory;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -10,7 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A listener's assignment to this cell. It is listed while it has a holder or a bid.

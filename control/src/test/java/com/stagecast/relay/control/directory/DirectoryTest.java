@@ -175,9 +175,8 @@ class DirectoryTest implements Directory.Watcher {
             assertThat(copy.assignmentCount()).isEqualTo(directory.assignmentCount());
             assertThat(directory.listedCount()).isEqualTo(listed.size());
             assertThat(directory.tenures().stream().mapToInt(Tenure::claims).sum())
-                    .isEqualTo(listed.stream()
-                            .mapToInt(each -> each.claimCount())
-                            .sum());
+                    .isEqualTo(
+                            listed.stream().mapToInt(each -> each.claimCount()).sum());
         }
     }
 

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.directory;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +22,25 @@ public sealed interface DirectoryMessage {
     int MAX_SEAT_BYTES = 1150;
 
     /**
+     * A cell is named silent while a server's record is further behind than this. So for no longer than this need a server
+     * keep the claim of a listener who may have moved to that one.
+     */
+    long MAX_LAG_NS = 1250 * Timing.MS;
+
+    /**
      * A server is alive. It goes to every member, and the leader answers at once, without the log.
      *
      * @param tenure the one under which its claims are on record, or 0 while it is catching up
+     * @param recordedUs on its own clock: all whom it took in by ticket before then are on record
      */
-    record Heartbeat(Vitals vitals, boolean hasClaims, long tenure) implements DirectoryMessage {}
+    record Heartbeat(Vitals vitals, boolean hasClaims, long tenure, long recordedUs) implements DirectoryMessage {}
 
-    /** The sender leads, and has this tenure on record for the server, or 0. */
-    record Leading(long tenure) implements DirectoryMessage {}
+    /**
+     * The sender leads, and has this tenure on record for the server, or 0.
+     *
+     * @param recordedUs on its own clock: the earliest that a live server's {@link Heartbeat} states
+     */
+    record Leading(long tenure, long recordedUs) implements DirectoryMessage {}
 
     /** Ends the server's tenure and starts another, unless the last one was opened with the same nonce. */
     record Open(long nonce) implements DirectoryMessage {}
@@ -66,9 +78,14 @@ public sealed interface DirectoryMessage {
     default Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat(Vitals vitals, boolean hasClaims, long tenure) ->
-                vitals.write(out.u8(1)).choice(vitals.canary()).bool(hasClaims).varint(tenure);
-            case Leading(long tenure) -> out.u8(2).varint(tenure);
+            case Heartbeat(Vitals vitals, boolean hasClaims, long tenure, long recordedUs) ->
+                vitals.write(out.u8(1))
+                        .choice(vitals.canary())
+                        .bool(hasClaims)
+                        .varint(tenure)
+                        .u64(recordedUs);
+            case Leading(long tenure, long recordedUs) ->
+                out.u8(2).varint(tenure).u64(recordedUs);
             case Open(long nonce) -> out.u8(3).u64(nonce);
             case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
             case Batch(long tenure, long number, List<Seat.Stake> seats) ->
@@ -87,8 +104,8 @@ public sealed interface DirectoryMessage {
 
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Heartbeat(Vitals.read(in).with(CanaryState.read(in)), in.bool(), in.varint());
-            case 2 -> new Leading(in.varint());
+            case 1 -> new Heartbeat(Vitals.read(in).with(CanaryState.read(in)), in.bool(), in.varint(), in.u64());
+            case 2 -> new Leading(in.varint(), in.u64());
             case 3 -> new Open(in.u64());
             case 4 -> new Opened(in.u64(), in.varint());
             case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.Stake::read));

@@ -30,6 +30,9 @@ public final class Claim {
         COMMITTING,
         SIGNING,
         HELD,
+
+        /** Its listener has gone, perhaps to a server that has yet to say so. */
+        LEFT,
         RELEASED
     }
 

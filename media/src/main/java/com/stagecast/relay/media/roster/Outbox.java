@@ -44,6 +44,12 @@ final class Outbox {
     /** With each, whether the directory was last told that it is claimed. Of any other seat it was told the truth. */
     private final SequencedMap<Seat, Boolean> changed = new LinkedHashMap<>();
 
+    /** Those of them that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
+    private final SequencedMap<Seat, Long> movedInNs = new LinkedHashMap<>();
+
+    /** The earliest of those times in each unanswered batch that has any. */
+    private final Map<Long, Long> movedInNsByBatch = new HashMap<>();
+
     private final Deque<Batch> unanswered = new ArrayDeque<>();
     private final Map<Long, List<Long>> earlyAnswers = new HashMap<>();
     private final Writer out = new Writer();
@@ -75,6 +81,9 @@ final class Outbox {
         void onContested(Seat.At bid);
 
         void onMoved(Seat.At seat);
+
+        /** Whoever moved to another server of the cell before this time is on record there. */
+        void onAllRecorded(long upToNs);
     }
 
     Outbox(Env env, Mesh mesh, Seats seats) {
@@ -92,14 +101,23 @@ final class Outbox {
         boolean told = changed.getOrDefault(seat, wasClaimed);
         if (seats.stake(seat).highest() == 0 && !told) {
             changed.remove(seat);
+            movedInNs.remove(seat);
         } else {
             changed.put(seat, told);
         }
     }
 
+    /** The seat that has just changed was taken by a ticket. */
+    void onMovedIn(Seat seat) {
+        movedInNs.putIfAbsent(seat, env.nowNs());
+    }
+
     void onMessage(Link from, DirectoryMessage message) {
         switch (message) {
-            case DirectoryMessage.Leading(long recorded) -> onLeading(from, recorded);
+            case DirectoryMessage.Leading(long recorded, long recordedUs) -> {
+                onLeading(from, recorded);
+                seats.onAllRecorded(from.clock().earliestLocalNs(recordedUs, env.nowNs()));
+            }
             case DirectoryMessage.Opened opened
             when opened.nonce() == nonce && tenure == 0 -> {
                 tenure = opened.tenure();
@@ -124,7 +142,10 @@ final class Outbox {
             heartbeatAtNs = now + HEARTBEAT_NS;
             boolean caughtUp = lastNumber - unanswered.size() >= caughtUpAt;
             new DirectoryMessage.Heartbeat(
-                            Vitals.of(env, fed), toldClaimed > 0 || !changed.isEmpty(), caughtUp ? tenure : 0)
+                            Vitals.of(env, fed),
+                            toldClaimed > 0 || !changed.isEmpty(),
+                            caughtUp ? tenure : 0,
+                            recordedNs(now) / 1000)
                     .write(out);
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
@@ -143,6 +164,11 @@ final class Outbox {
         }
         long next = Math.min(heartbeatAtNs, maySend() ? batchAtNs : Long.MAX_VALUE);
         return unanswered.isEmpty() ? next : Math.min(next, resendAtNs);
+    }
+
+    private long recordedNs(long now) {
+        long unsentNs = movedInNs.isEmpty() ? now : movedInNs.firstEntry().getValue();
+        return movedInNsByBatch.values().stream().reduce(unsentNs, Math::min);
     }
 
     private void onLeading(Link from, long recorded) {
@@ -171,6 +197,7 @@ final class Outbox {
                 return;
             }
             unanswered.removeFirst();
+            movedInNsByBatch.remove(batch.number());
             resendAtNs = env.nowNs() + RESEND_NS;
             for (int i = 0; i < verdicts.size(); i++) {
                 if (batch.seats().get(i).highest() != 0) {
@@ -191,6 +218,8 @@ final class Outbox {
         earlyAnswers.clear();
         toldClaimed = 0;
         changed.clear();
+        movedInNs.clear();
+        movedInNsByBatch.clear();
         seats.all().forEach(seat -> changed.put(seat, false));
         send(new DirectoryMessage.Open(nonce));
     }
@@ -220,6 +249,12 @@ final class Outbox {
             resendAtNs = env.nowNs() + RESEND_NS;
         }
         unanswered.add(new Batch(tenure, ++lastNumber, taken));
+        for (Seat.Stake stake : taken) {
+            Long sinceNs = movedInNs.remove(stake.seat());
+            if (sinceNs != null) {
+                movedInNsByBatch.merge(lastNumber, sinceNs, Math::min);
+            }
+        }
         send(unanswered.getLast());
     }
 

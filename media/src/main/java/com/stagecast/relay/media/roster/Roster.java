@@ -46,6 +46,7 @@ public final class Roster {
     private final Standbys standbys;
     private final ClaimTable claims = new ClaimTable();
     private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
+    private final SequencedMap<Claim, Long> leftAtNs = new LinkedHashMap<>();
     private List<Claim> toSign = new ArrayList<>();
     private int signing;
     private long fedUntilNs = Long.MAX_VALUE;
@@ -89,6 +90,11 @@ public final class Roster {
                 claims.on(moved.seat()).stream()
                         .filter(claim -> claim.state == Claim.State.HELD && claim.generation == moved.generation())
                         .forEach(claim -> claim.holder.onMoved());
+            }
+
+            @Override
+            public void onAllRecorded(long upToNs) {
+                releaseLeftBefore(upToNs);
             }
         });
         mesh.on(Topic.DIRECTORY, (link, in) -> {
@@ -134,7 +140,7 @@ public final class Roster {
 
     /** Takes over an assignment that a ticket proves. It is good at once, and the directory is told when it can be. */
     public Claim resume(long room, String participant, long generation, Claim.Holder holder) {
-        return add(new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder));
+        return moveIn(new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder));
     }
 
     /** Has somebody listed to whom a standby plays. It takes none of this server's seats, and ends no other session. */
@@ -142,7 +148,7 @@ public final class Roster {
         Claim claim = new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder);
         claim.isBid = true;
         claim.takesSeat = false;
-        return add(claim);
+        return moveIn(claim);
     }
 
     /** Whether the directory has had a leader lately, so that a join can expect to commit. */
@@ -175,11 +181,26 @@ public final class Roster {
                 && now - committingSinceNs.firstEntry().getValue() >= JOIN_TIMEOUT_NS) {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
+        releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);
         if (!toSign.isEmpty()) {
             sign();
         }
         boolean feedAlive = now < fedUntilNs && catalog.version() > 0;
         return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable(), standbys));
+    }
+
+    /**
+     * Gives up the seat of a listener who may have moved to another server. The claim stands until all that the others
+     * have taken in by now is on record, so that the listener is never off the list in between.
+     */
+    public void leave(Claim claim) {
+        if (claim.state != Claim.State.HELD || isCanary(claim.seat())) {
+            release(claim);
+            return;
+        }
+        claim.state = Claim.State.LEFT;
+        vacate(claim);
+        leftAtNs.put(claim, env.nowNs());
     }
 
     /** Gives a seat up. Doing so again changes nothing. */
@@ -188,14 +209,35 @@ public final class Roster {
             return;
         }
         claim.state = Claim.State.RELEASED;
-        claim.setStandby(null);
         if (isCanary(claim.seat())) {
+            claim.setStandby(null);
             return;
         }
+        vacate(claim);
         committingSinceNs.remove(claim);
+        leftAtNs.remove(claim);
         claims.remove(claim);
-        peers.count(claim.seat().room(), claim.takesSeat ? -1 : 0);
         outbox.changed(claim.seat(), true);
+    }
+
+    private void vacate(Claim claim) {
+        claim.setStandby(null);
+        peers.count(claim.seat().room(), claim.takesSeat ? -1 : 0);
+        claim.takesSeat = false;
+    }
+
+    private void releaseLeftBefore(long beforeNs) {
+        while (!leftAtNs.isEmpty() && leftAtNs.firstEntry().getValue() < beforeNs) {
+            release(leftAtNs.firstEntry().getKey());
+        }
+    }
+
+    private Claim moveIn(Claim claim) {
+        add(claim);
+        if (!isCanary(claim.seat())) {
+            outbox.onMovedIn(claim.seat());
+        }
+        return claim;
     }
 
     private Claim add(Claim claim) {
@@ -253,7 +295,9 @@ public final class Roster {
             if (claim.generation >= winner.generation() || claim.state == Claim.State.RELEASED) {
                 continue;
             }
-            if (claim.state == Claim.State.HELD) {
+            if (claim.state == Claim.State.LEFT) {
+                release(claim);
+            } else if (claim.state == Claim.State.HELD) {
                 release(claim);
                 env.counters().get("seats_replaced_total").increment();
                 claim.holder.onReplaced();

@@ -145,6 +145,10 @@ final class Seats {
             renewals.replacements.add(seat.pass());
         }
         setState(seat, Seat.State.CLOSED);
+        if (seat.claim != null && (reason == null || reason == Reason.DRAINING)) {
+            roster.leave(seat.claim);
+            seat.claim = null;
+        }
         unclaim(seat);
         bidders.remove(seat);
         seat.audience.seats.remove(seat);

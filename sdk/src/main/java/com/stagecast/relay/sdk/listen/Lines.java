@@ -180,14 +180,15 @@ final class Lines {
 
     /** Renews the leases, and returns when to call again. */
     long onTick(long nowNs) {
-        if (former != null && nowNs >= formerUntilNs) {
+        // Until the new server has answered, the listener may be on the list by the former's claim alone.
+        if (former != null && nowNs >= formerUntilNs && (server == null || server.unansweredNs(nowNs) == 0)) {
             Line.hangUp(former);
             former = null;
         }
         dropIfDead(backups.next(), nowNs);
         dropIfDead(standby(), nowNs);
         dropIfDead(server, nowNs);
-        long dueNs = former == null ? Long.MAX_VALUE : formerUntilNs;
+        long dueNs = former == null || nowNs >= formerUntilNs ? Long.MAX_VALUE : formerUntilNs;
         int repeats = gate.repeats.lags();
         if (server != null) {
             dueNs = Math.min(dueNs, tendServer(server, repeats, nowNs));

@@ -39,7 +39,6 @@ class PresenceTest {
             Kind.CUT_FROM_VOICE_SERVERS);
 
     private Show show;
-    private boolean losesPackets;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
@@ -192,7 +191,6 @@ class PresenceTest {
         List<Node> victims = List.of(members, show.leaders(cell), servers, servers.subList(0, 1), show.nodes(cell))
                 .get(random.nextInt(5));
         Kind kind = random.nextInt(4) > 0 ? FAULTS.get(random.nextInt(FAULTS.size())) : null;
-        losesPackets = kind == Kind.LOSSY;
         if (kind != null) {
             return show.inject(kind, victims).undo();
         }
@@ -211,7 +209,6 @@ class PresenceTest {
         show.cluster.world().after(random.nextLong(20 * MS), random.nextBoolean() ? leaver::leave : leaver.phone::kill);
     }
 
-    /** Through heavy loss a listener may have left one server before the next has its word, and is then only assigned. */
     private void assertListed(List<Fan> fans) {
         List<Map.Entry<Fan, Seating>> before = fans.stream()
                 .filter(Fan::hears)
@@ -224,11 +221,9 @@ class PresenceTest {
             Fan fan = each.getKey();
             Seating seat = each.getValue();
             boolean stayed = fan.hears() && fan.machine.state() != ListenerState.ENDED && seat.equals(fan.seat());
-            if (stayed && !page.silentCells().contains(seat.cell()) && !listed.contains(fan.name)) {
-                assertThat(losesPackets).as("%s at %s is unlisted", fan, seat).isTrue();
-                Read.Assignment found = show.cluster.ok(new Read.GetAssignment(ROOM, fan.name));
-                assertThat(found.generation() > 0 || !found.silentCells().isEmpty())
-                        .as("%s", found)
+            if (stayed && !page.silentCells().contains(seat.cell())) {
+                assertThat(listed.contains(fan.name))
+                        .as("%s at %s is listed", fan, seat)
                         .isTrue();
             }
         }

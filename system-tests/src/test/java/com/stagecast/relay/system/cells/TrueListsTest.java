@@ -6,7 +6,9 @@ import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.rig.Scale;
@@ -14,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** An answer has every listener whose join was acknowledged and nobody who is long gone, or names the cell as silent. */
@@ -107,6 +110,33 @@ class TrueListsTest {
 
         assertCountedOrSilentFor(8 * SECOND, 0);
         assertThat(counts().silentCells()).isEmpty();
+    }
+
+    @Test
+    void aListenerStaysListedWhileItMovesToAServerThatCannotSaySo() {
+        Fan fan = show.seat(1, ONE).getFirst();
+        Node next = show.cluster.node(fan.machine.standby()).node();
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, fan.seat().server(), 30_000));
+        assertThat(show.cluster.world().runUntil(() -> show.serverOf(fan).equals(next), 5 * SECOND))
+                .isTrue();
+        show.cut(next, members);
+
+        assertCountedOrSilentFor(3 * SECOND, 1);
+        assertThat(fan.hears()).isTrue();
+    }
+
+    @Test
+    void listenersStayListedWhileTheyMoveThroughHeavyLoss() {
+        List<Fan> fans = show.seat(60, ONE);
+        Node theirs = show.serverOf(fans.getFirst());
+        Conditions lossy = new Conditions(0.4, 0, 0, false, false, false, Set.of(), 0, 0);
+        show.nodes(Role.VOICE, ONE).stream()
+                .filter(server -> !server.equals(theirs))
+                .forEach(server -> show.cluster.fleet().impose(server, lossy));
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, theirs.name(), 30_000));
+
+        assertCountedOrSilentFor(6 * SECOND, fans.size());
+        assertThat(fans).filteredOn(fan -> !show.serverOf(fan).equals(theirs)).hasSizeGreaterThan(fans.size() / 2);
     }
 
     private void assertAssigned(Fan fan) {
