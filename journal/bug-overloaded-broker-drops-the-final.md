@@ -1,0 +1,28 @@
+# An overloaded broker dropped the largest room's audio with the small rooms'
+
+**Found by** [a full-size run beside 10,000 rooms](the-final-at-full-size.md), whose final had gaps of 18 s.
+
+**Cause.** A broker opened every datagram in turn. Once it was behind, all rooms' frames grew too old alike, and then the socket dropped them, along with the votes for its lease
+and the registry's probes. So its rooms went to a spare, which filled in turn.
+
+**Fix.** Subscriptions carry the number of listeners. A broker whose socket has not been empty for 40 ms drops speakers' datagrams unopened (`Triage`): those without the floor first,
+then ever larger rooms, and never the largest room's holder. It keeps no state, so it stops as soon as the socket is empty.
+
+**On real processes,** with a room of 40 beside 250 talking rooms, all brokers were stopped for 60 ms at a time and continued for under 1 ms, for 12 s. One run each, on shared cores:
+
+| | The room's frames over the whole run | Its worst gap | Frames refused for want of a lease |
+|---|---|---|---|
+| Before | 94.7% | 982 ms | 7,206 |
+| After | 99.7% | 514 ms | 0 |
+
+The 514 ms came in a second in which the socket still overflowed. With so little CPU, reading alone is too much.
+
+**Considered.** Judging by the round trips to the bridges would also see a full network link. But a route that has merely grown longer would then shed rooms for good.
+The loop's load is no sign either: a loop can be full and on time. Placement still counts rooms alone.
+
+**Cost.** A byte or three in each subscription, and one comparison for each datagram. While a broker is behind, its small rooms lose audio on that lane.
+
+**Test.** `BusyBrokerTest.smallRoomsGiveWayToALargeOneAndComeBack`: at three times what the brokers can do, the room played 20 frames of 150 before, and plays all now.
+
+**Still open.** A broker cannot see that its own network link is full, and dropping does not help once reading alone fills its thread.
+`KnownLaneGapsTest.brokersThatCannotSendAllShedSmallRoomsFirst` shows the first, and is expected to fail.
