@@ -16,6 +16,8 @@ public final class Listing {
     /** How long a listing may take to come right, not counting faults. */
     public static final long SETTLES_NS = 10 * Timing.SECOND;
 
+    public static final long READ_EVERY_NS = 2 * Timing.SECOND;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final String who;
@@ -24,6 +26,7 @@ public final class Listing {
     private @Nullable Seating first;
     private long listedGeneration;
     private long wrongSinceNs = NEVER;
+    private long turnNs = NEVER;
     private boolean moved;
     private boolean reported;
 
@@ -37,30 +40,43 @@ public final class Listing {
     public void onRead(Seating told, boolean troubled, @Nullable Assignment read, long nowNs) {
         first = first == null ? told : first;
         moved |= troubled || !told.equals(first);
-        if (read != null
+        boolean kept = read != null
                 && read.generation() >= told.generation()
-                && read.cell().equals(told.cell())) {
+                && read.cell().equals(told.cell());
+        if (kept && read != null && read.isListed()) {
             listedGeneration = told.generation();
             wrongSinceNs = NEVER;
             return;
         }
         wrongSinceNs = Math.min(wrongSinceNs, nowNs);
         // A newer assignment may be the listener's own, whose acknowledgement is still on its way.
-        boolean newer = read != null && read.generation() > told.generation();
+        boolean newer = read != null && read.isListed() && read.generation() > told.generation();
         boolean undisturbed = !moved && !newer && programme.faultyNs(0, nowNs) == 0;
         long wrongForNs = nowNs - wrongSinceNs - programme.faultyNs(wrongSinceNs, nowNs);
         if (!reported && (undisturbed || wrongForNs >= SETTLES_NS)) {
             reported = true;
-            Key key = listedGeneration == told.generation() ? Key.LOST_ACKS : Key.HALF_JOINS;
+            Key key = listedGeneration == told.generation() && !kept ? Key.LOST_ACKS : Key.HALF_JOINS;
             tally.count(key, wrongSinceNs, who + " was told " + told + ", but the directory has " + describe(read));
         }
     }
 
     /** Takes a read from {@link #SETTLES_NS} after the listener gave up on a join that was never acknowledged. */
     public void onReadOfAbandoned(@Nullable Assignment read, long gaveUpNs, long nowNs) {
-        if (read != null && programme.faultyNs(gaveUpNs, nowNs) == 0) {
+        if (read != null && read.isListed() && programme.faultyNs(gaveUpNs, nowNs) == 0) {
             tally.count(Key.HALF_JOINS, nowNs, who + " gave up its join 10 s ago, but the directory has " + read);
         }
+    }
+
+    /**
+     * Takes the time before each read and each answer, which are never far apart unless the drill itself has stood still. Its
+     * listener was then silent, and may have lost its seat without knowing it yet.
+     */
+    public void onTurn(long nowNs) {
+        if (turnNs != NEVER && nowNs - turnNs > 2 * READ_EVERY_NS) {
+            moved = true;
+            wrongSinceNs = NEVER;
+        }
+        turnNs = nowNs;
     }
 
     /** The listener knows that it has no seat just now, so no listing is owed. */

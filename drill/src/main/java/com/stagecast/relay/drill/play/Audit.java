@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Audit {
     private static final int LEAST_SAMPLE = 32;
     private static final int LISTENERS_PER_SAMPLE = 5000;
-    private static final long EVERY_NS = 2 * Timing.SECOND;
 
     private final Stage stage;
     private final long stride;
@@ -36,7 +35,7 @@ final class Audit {
     /** Any thread. */
     Subject watch(String room, String participant) {
         Subject subject = new Subject(room, participant);
-        stage.at(stage.nowNs() + EVERY_NS, subject::poll);
+        stage.at(stage.nowNs() + Listing.READ_EVERY_NS, subject::poll);
         return subject;
     }
 
@@ -87,7 +86,7 @@ final class Audit {
             if (departedNs == Long.MAX_VALUE) {
                 watched.add(this);
                 read();
-                stage.at(stage.nowNs() + EVERY_NS, this::poll);
+                stage.at(stage.nowNs() + Listing.READ_EVERY_NS, this::poll);
                 return;
             }
             watched.remove(this);
@@ -104,6 +103,7 @@ final class Audit {
         }
 
         private void read() {
+            listing.onTurn(stage.nowNs());
             Seating told = seating;
             // A seat ends with its server, and an SDK that is still joining does not report that.
             if (told == null || (!listened && stage.programme.faultyNs(toldNs, stage.nowNs()) > 0)) {
@@ -114,6 +114,7 @@ final class Audit {
             reading++;
             stage.rig.admin().readAssignment(room, participant, answer -> {
                 reading--;
+                listing.onTurn(stage.nowNs());
                 doubtful.remove(this);
                 if (told.equals(seating) && answer instanceof Admin.Answer.Done<Admin.Assignment> done) {
                     stage.tally.add(Tally.Sum.ASSIGNMENTS_CHECKED, 1);

@@ -22,8 +22,12 @@ public interface Admin {
         record Unknown<T>() implements Answer<T> {}
     }
 
-    /** A listener's entry in one cell's directory. */
-    record Assignment(String cell, long generation, String server) {}
+    /** A listener's entry in one cell's directory. It outlives the seat, and then has no server. */
+    record Assignment(String cell, long generation, String server) {
+        public boolean isListed() {
+            return !server.isEmpty();
+        }
+    }
 
     void createRoom(
             String requestId, String room, List<String> cells, boolean fastHandoff, Consumer<Answer<Room>> done);
@@ -38,6 +42,6 @@ public interface Admin {
     /** A linearizable read. */
     void readRoom(String room, Consumer<Answer<Room>> done);
 
-    /** The listener's live assignment of the highest generation. */
+    /** The listener's listed assignment of the highest generation, or else one that is only kept. */
     void readAssignment(String room, String participant, Consumer<Answer<Assignment>> done);
 }

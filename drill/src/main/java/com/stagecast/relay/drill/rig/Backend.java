@@ -68,7 +68,7 @@ public final class Backend implements Admin {
                 done.accept(new Answer.Unknown<>());
             } else {
                 done.accept(new Answer.Done<>(
-                        found == null || found.server().isEmpty()
+                        found == null || found.cell().isEmpty()
                                 ? null
                                 : new Assignment(found.cell(), found.generation(), found.server())));
             }

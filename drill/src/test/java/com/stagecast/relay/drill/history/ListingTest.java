@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class ListingTest {
     private static final Seating TOLD = new Seating("voice-1", "east", 5);
     private static final Assignment LISTED = new Assignment("east", 5, "voice-1");
+    private static final Assignment KEPT = new Assignment("east", 5, "");
 
     private final Tally tally = new Tally();
     private final Listing listing = new Listing("ann", new Programme(Scenario.parse("""
@@ -40,6 +41,27 @@ class ListingTest {
     }
 
     @Test
+    void callsAnAssignmentThatIsKeptUnlistedAndNotLost() {
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        listing.onRead(TOLD, false, KEPT, 3 * SECOND);
+        assertThat(tally.counts).containsOnlyKeys(Key.HALF_JOINS);
+    }
+
+    @Test
+    void letsAListingLapseWhileTheDrillStoodStillButNotForGood() {
+        listing.onTurn(SECOND);
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        listing.onTurn(15 * SECOND);
+        listing.onRead(TOLD, false, KEPT, 15 * SECOND);
+        assertThat(tally.counts).isEmpty();
+        for (long atNs = 17 * SECOND; atNs < 40 * SECOND; atNs += Listing.READ_EVERY_NS) {
+            listing.onTurn(atNs);
+            listing.onRead(TOLD, false, null, atNs);
+        }
+        assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);
+    }
+
+    @Test
     void catchesAMoveThatTheListenerWasNotToldOf() {
         listing.onRead(TOLD, false, LISTED, SECOND);
         listing.onRead(TOLD, false, new Assignment("west", 6, "voice-9"), 2 * SECOND);
@@ -51,6 +73,7 @@ class ListingTest {
     @Test
     void catchesAnAbandonedJoinThatStaysListed() {
         listing.onReadOfAbandoned(null, 0, 10 * SECOND);
+        listing.onReadOfAbandoned(KEPT, 0, 10 * SECOND);
         assertThat(tally.counts).isEmpty();
         listing.onReadOfAbandoned(LISTED, 0, 10 * SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.HALF_JOINS);
