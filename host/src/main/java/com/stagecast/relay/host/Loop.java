@@ -1,5 +1,6 @@
 package com.stagecast.relay.host;
 
+import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Precedence;
 import com.stagecast.relay.host.linux.Waiter;
 import com.stagecast.relay.host.send.LoadMeter;
@@ -48,7 +49,7 @@ public abstract class Loop implements AutoCloseable {
     private final Waiter waiter;
     private final Thread thread;
     private volatile boolean closed;
-    private volatile long lastTurnNs = System.nanoTime();
+    private volatile long lastTurnNs = BootClock.nowNs();
     private long stallWindowStartNs = lastTurnNs;
     private long stallNs;
     private long previousStallNs;
@@ -74,7 +75,7 @@ public abstract class Loop implements AutoCloseable {
     protected abstract void release();
 
     public final long nowNs() {
-        return System.nanoTime();
+        return BootClock.nowNs();
     }
 
     public final Counters counters() {

@@ -26,6 +26,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 /** Puts each of Raft's calls to the {@link Gate}. A call that it stops fails as if the member were down. */
 final class Checkpoint {
     private final Gate gate;
+    /** In nanoseconds. It counts the time for which the machine was suspended, or a vote could outlive its life. */
+    private final LongSupplier clock;
+
     private final LongSupplier historyStart;
     private final Impairment impairment;
     private final Acknowledgements acknowledgements;
@@ -42,11 +45,13 @@ final class Checkpoint {
 
     Checkpoint(
             Gate gate,
+            LongSupplier clock,
             LongSupplier historyStart,
             Impairment impairment,
             Snapshots snapshots,
             Consumer<Throwable> onFault) {
         this.gate = gate;
+        this.clock = clock;
         this.historyStart = historyStart;
         this.impairment = impairment;
         acknowledgements = new Acknowledgements(onFault);
@@ -55,7 +60,7 @@ final class Checkpoint {
 
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerProtocol voter) throws IOException {
         votesAsked.incrementAndGet();
-        long startNs = request.getPreVote() ? System.nanoTime() : startOfElection(request.getCandidateTerm());
+        long startNs = request.getPreVote() ? clock.getAsLong() : startOfElection(request.getCandidateTerm());
         impairment.beforeExchange(request.getServerRequest().getReplyId().toStringUtf8());
         checkVote(request);
         // A leader counts itself by its flush index.
@@ -67,7 +72,7 @@ final class Checkpoint {
         } finally {
             asking.remove(Thread.currentThread());
         }
-        if (System.nanoTime() - startNs > Gate.VOTE_LIFE.toNanos()) {
+        if (clock.getAsLong() - startNs > Gate.VOTE_LIFE.toNanos()) {
             throw new IOException("the vote came too late to count");
         }
         // Ratis would ignore a voter with an empty log, which would leave a restored group without a leader. It would
@@ -85,7 +90,7 @@ final class Checkpoint {
         }
         if (term > electionTerm) {
             electionTerm = term;
-            electionStartNs = System.nanoTime();
+            electionStartNs = clock.getAsLong();
         }
         return electionStartNs;
     }

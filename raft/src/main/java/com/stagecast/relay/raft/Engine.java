@@ -139,8 +139,8 @@ final class Engine implements AutoCloseable {
                                                 Thread::startVirtualThread),
                                 Call.BACKUP,
                                 _ -> backup.get()))));
-        checkpoint =
-                new Checkpoint(gate, applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
+        checkpoint = new Checkpoint(
+                gate, setup.clock(), applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
         server = RaftServer.newBuilder()

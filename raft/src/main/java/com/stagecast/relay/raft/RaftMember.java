@@ -83,6 +83,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                                 bind, context.self().addressOf(role).port()),
                         directory,
                         context.env().counters(),
+                        context.env()::nowNs,
                         impairment,
                         Setup.Tuning.STANDARD));
     }

@@ -8,12 +8,14 @@ import com.stagecast.relay.raft.net.Member;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * All that stays the same across a member's restarts.
  *
  * @param seeds the group according to the cluster file, which counts only until the log lists members
+ * @param clock the node's, which any thread may read
  * @param newcomer whether this node was added to a group that may already have had records
  */
 record Setup(
@@ -24,6 +26,7 @@ record Setup(
         InetSocketAddress bind,
         Path path,
         Counters counters,
+        LongSupplier clock,
         Impairment impairment,
         Tuning tuning) {
 

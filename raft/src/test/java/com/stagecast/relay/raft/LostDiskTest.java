@@ -178,6 +178,27 @@ class LostDiskTest {
         }
     }
 
+    /** Its voter may have restarted meanwhile, and have voted again. */
+    @Test
+    void countsNoVoteThatItAskedForBeforeItsMachineWasSuspended() {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String leader = group.write("first").name;
+            List<TestMember> heirs =
+                    group.othersThan(leader).stream().map(group::get).toList();
+            for (TestMember heir : heirs) {
+                heir.cutFrom = _ -> {
+                    heir.sleptNs.addAndGet(2 * Gate.VOTE_LIFE.toNanos());
+                    return false;
+                };
+            }
+            group.stop(leader);
+            assertThat(group.electsSoon()).isFalse();
+
+            heirs.forEach(heir -> heir.cutFrom = _ -> false);
+            assertThat(group.settledLines()).contains("first");
+        }
+    }
+
     /** The two cannot tell this from {@link #keepsAWriteWhoseOnlySoundCopyIsAway}, where to go on would lose a write. */
     @Test
     @KnownIssue("two of three are up")

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -43,6 +44,9 @@ final class TestMember implements Impairment, AutoCloseable {
     volatile Runnable onSync = () -> {};
     volatile Runnable onSnapshot = () -> {};
 
+    /** How long its machine has been suspended. */
+    final AtomicLong sleptNs = new AtomicLong();
+
     private final ThreadEnv env = new ThreadEnv();
     private final Ledger ledger = new Ledger();
     private final ReplicatedLog log;
@@ -58,6 +62,7 @@ final class TestMember implements Impairment, AutoCloseable {
                 NetUtils.createSocketAddr(self.address()),
                 path,
                 env.counters(),
+                () -> System.nanoTime() + sleptNs.get(),
                 this,
                 tuning);
         keys = new Keyring(new Provision(identity(CLUSTER_KEY, name, GROUP), new byte[0], new byte[0]));

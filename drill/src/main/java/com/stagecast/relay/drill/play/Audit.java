@@ -4,7 +4,6 @@ import com.stagecast.relay.drill.history.Listing;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Admin;
 import com.stagecast.relay.drill.scenario.Seeds;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Seating;
 import java.util.LinkedHashSet;
 import java.util.List;

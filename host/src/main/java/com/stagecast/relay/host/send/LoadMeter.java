@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
@@ -10,7 +11,7 @@ public final class LoadMeter {
     /** Six frames, and so two whole rounds at any bundling. */
     public static final long WINDOW_NS = 120 * Timing.MS;
 
-    private long windowStartNs = System.nanoTime();
+    private long windowStartNs = BootClock.nowNs();
     private long sleptNs;
     private volatile double load;
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 
@@ -8,7 +9,7 @@ public interface Outlet extends AutoCloseable {
     /** Copies the datagram, and may hold it until {@link #flush}. All sockets of an outlet are on one IP address. */
     void send(Socket from, Address to, byte[] datagram, int offset, int length);
 
-    /** The same. If it waits for another thread until the deadline, on {@link System#nanoTime}, it is dropped. */
+    /** The same. If it waits for another thread until the deadline, on {@link BootClock}, it is dropped. */
     default void sendBy(long deadlineNs, Socket from, Address to, byte[] datagram, int length) {
         send(from, to, datagram, 0, length);
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Precedence;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
@@ -155,18 +156,18 @@ final class SenderThread {
                 outlet.flush();
                 sent = end;
                 precedence.advance();
-                long nowNs = System.nanoTime();
+                long nowNs = BootClock.nowNs();
                 meter.update(nowNs);
                 if (end == published) {
                     LockSupport.parkNanos(meter.load() > IDLE_LOAD ? LoadMeter.WINDOW_NS : IDLE_WAIT_NS);
-                    meter.slept(System.nanoTime() - nowNs);
+                    meter.slept(BootClock.nowNs() - nowNs);
                 }
             }
         }
     }
 
     private void sendRange(long first, long end, Outlet way, Counters counters) {
-        long nowNs = first < end ? System.nanoTime() : 0;
+        long nowNs = first < end ? BootClock.nowNs() : 0;
         for (long number = first; number < end; number++) {
             int slot = (int) (number % SLOTS);
             if (nowNs < deadlinesNs[slot]) {

@@ -4,9 +4,9 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Everything that a {@link Machine} knows of the world. Only {@link #post} may be called from another thread. */
+/** Everything that a {@link Machine} knows of the world. Only {@link #post} and {@link #nowNs} may be called from another thread. */
 public interface Env {
-    /** A monotonic clock, read afresh at each call. It is positive, and stops while the device sleeps. */
+    /** A monotonic clock, read afresh at each call. It is positive, and a client's stops while its device sleeps. */
     long nowNs();
 
     /** Unix time, which may be wrong and may step. */
