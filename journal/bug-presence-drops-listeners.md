@@ -10,11 +10,11 @@
 That is committed, and makes an event for every reader. Backends that follow the old recipe become right.
 
 The property test, on 120 seeds, then found a reader that began after a mark had been raised: its list showed the generation and not the mark. So a page also repeats a raised seat beside a departure that would hide it.
-It also found that through 30% loss a listener can leave one server before the next has claimed it, and is unlisted for some 100 ms. That is left, and the test allows it under loss alone.
+It also found that through 30% loss a listener can leave one server before the next has claimed it, and is unlisted for some 100 ms. That has [its own entry](bug-moving-listener-unlisted.md).
 
 **Considered.** Saying `missed` is simpler, but a large room would never finish listing. Dropping the departure only moves the fault: the older seat's own departure would then be ignored.
 
 **Cost.** A page with events takes a second round of questions, and now and then a third. An event's `generation` can be higher than that of the seat.
-One case is left: somebody leaves a cell, joins another whose clock is behind by more than the time between the two joins, with no receipt, and a reader that has seen the departure does not poll for the next 60 s.
+A departure that its cell has forgotten by the time of the next read has [its own entry](bug-clocks-order-joins-wrongly.md).
 
 **Tests.** `PresenceTest`, with its seeded property test under random faults.

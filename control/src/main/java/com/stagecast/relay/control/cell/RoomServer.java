@@ -209,7 +209,10 @@ public final class RoomServer implements Machine, CellRecords {
     private @Nullable Standing standing(At mark) {
         String participant = mark.seat().participant();
         Assignment found = directory.assignment(mark.seat().room(), participant);
-        return found == null ? null : new Standing(participant, found.isListed(), found.generation(), found.mark());
+        if (found != null) {
+            return new Standing(participant, found.isListed(), found.generation(), found.mark());
+        }
+        return directory.forgottenMark() == 0 ? null : Standing.forgotten(participant, directory.forgottenMark());
     }
 
     private static Seat seat(String participant, Assignment assignment) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.directory;
 
+import java.util.function.Consumer;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -94,11 +95,11 @@ final class Audience {
     }
 
     /** Forgets the assignments that lapsed before a sweep, and says how many there were. */
-    int forgetLapsedBefore(long sweep) {
+    int forgetLapsedBefore(long sweep, Consumer<Assignment> onForgotten) {
         int before = lapsed.size();
         while (!lapsed.isEmpty() && lapsed.firstEntry().getValue().lapsedAtSweep() < sweep) {
             String participant = lapsed.pollFirstEntry().getKey();
-            assignments.remove(participant);
+            onForgotten.accept(Objects.requireNonNull(assignments.remove(participant)));
             weight -= Weight.ofAssignment(participant);
         }
         return before - lapsed.size();

@@ -48,6 +48,7 @@ public final class Directory implements ReplicatedState {
     private long lastTenure;
     private long lastEvent;
     private long era;
+    private long forgottenMark;
     private long sweeps;
     private int assignments;
     private int listed;
@@ -143,6 +144,11 @@ public final class Directory implements ReplicatedState {
         return era;
     }
 
+    /** The highest {@linkplain Assignment#mark mark} of an assignment that has been forgotten in this era. */
+    public long forgottenMark() {
+        return forgottenMark;
+    }
+
     /**
      * What became of a stake that has been applied, as {@link DirectoryMessage.Committed} states it. It follows from
      * the state, so a repeated batch needs no stored answer.
@@ -181,6 +187,7 @@ public final class Directory implements ReplicatedState {
         end(_ -> true);
         lastTenure = Math.max(lastTenure, wallMs);
         era = 0;
+        forgottenMark = 0;
     }
 
     @Override
@@ -189,6 +196,7 @@ public final class Directory implements ReplicatedState {
                 new Writer().u8(FORMAT).varint(lastTenure).varint(lastEvent).varint(sweeps);
         out.list(tenures.values(), (to, tenure) -> tenure.write(to));
         long name = era;
+        long forgotten = forgottenMark;
         Map<Long, Audience.Copy> audiences = new TreeMap<>();
         rooms.forEach((room, audience) -> audiences.put(room, audience.copy()));
         return stream -> {
@@ -197,6 +205,9 @@ public final class Directory implements ReplicatedState {
             if (name != 0 || audiences.values().stream().anyMatch(Audience.Copy::hasContests)) {
                 whole.varint(name);
                 audiences.values().forEach(audience -> audience.writeContests(whole));
+            }
+            if (forgotten != 0) {
+                whole.varint(forgotten);
             }
             stream.write(whole.array(), 0, whole.length());
         };
@@ -225,6 +236,7 @@ public final class Directory implements ReplicatedState {
                 era = in.varint();
                 rooms.values().forEach(audience -> audience.readContests(in, byId));
             }
+            forgottenMark = in.remaining() > 0 ? in.varint() : 0;
         } catch (MalformedException e) {
             throw new IOException("cannot read the directory's snapshot: " + e.getMessage(), e);
         }
@@ -339,9 +351,14 @@ public final class Directory implements ReplicatedState {
 
     private void sweep() {
         sweeps++;
-        rooms.values().forEach(audience -> assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT));
+        rooms.values().forEach(audience -> assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT, this::onForgotten));
         rooms.values().removeIf(audience -> audience.size() == 0);
         weigh();
+    }
+
+    /** Until the era has a name, nobody has read presence. */
+    private void onForgotten(Assignment assignment) {
+        forgottenMark = era == 0 ? 0 : Math.max(forgottenMark, assignment.mark());
     }
 
     private void weigh() {

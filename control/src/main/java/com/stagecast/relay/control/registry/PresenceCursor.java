@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
 final class PresenceCursor {
     private static final String ROOM = "_room";
     private static final String RESTORE = "_restore";
+    private static final String LEFT = "_left";
     private static final String ERA = "_era-";
 
     /** In place of a cell's era: the reader's list may lack its listeners, and it has missed marks. */
@@ -45,6 +47,17 @@ final class PresenceCursor {
         return parts.getOrDefault(cell, parts.isEmpty() ? 0L : 1L);
     }
 
+    /** The highest generation at which its reader has been told of a departure. */
+    long highestDeparture() {
+        return parts.getOrDefault(LEFT, 0L);
+    }
+
+    void onDeparture(long generation) {
+        if (generation > highestDeparture()) {
+            parts.put(LEFT, Math.min(generation, Receipt.GENERATION_LIMIT));
+        }
+    }
+
     void put(String cell, long era, long place) {
         parts.put(ERA + cell, era);
         parts.put(cell, place);
@@ -59,7 +72,7 @@ final class PresenceCursor {
         return parts.entrySet().stream().anyMatch(part -> {
             String name = part.getKey();
             Long later = next.parts.get(name);
-            boolean mayChange = !name.startsWith("_") || (name.startsWith(ERA) && Objects.equals(later, WAS_SILENT));
+            boolean mayChange = !name.startsWith("_") || name.equals(LEFT) || (name.startsWith(ERA) && Objects.equals(later, WAS_SILENT));
             return later == null || !(mayChange || later.equals(part.getValue()));
         });
     }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * <p>Its reader keeps each participant's event with the highest generation. So a departure from one cell would hide an older
  * seat in another: a second device, or the seat of one who called a move off. The cells are therefore asked how those on the
  * page stand, and such a seat has its mark raised above the departure. That makes an event, for this reader and every other.
+ * A cell that has forgotten somebody says how high the departure may have been, and the cursor how high this reader has seen one.
  */
 final class PresenceRead {
     private final CellSurvey survey;
@@ -45,6 +46,7 @@ final class PresenceRead {
         this.done = done;
         from = PresenceCursor.parse(cursor);
         next = PresenceCursor.of(room, lastRestore);
+        next.onDeparture(from.highestDeparture());
     }
 
     void start() {
@@ -59,6 +61,7 @@ final class PresenceRead {
             overflowed |= reply.page().missed();
             reply.page().events().forEach(event -> events.add(inCell(cell, event)));
         });
+        events.stream().filter(event -> !event.present()).forEach(event -> next.onDeparture(event.generation()));
         List<Seat.At> named =
                 events.stream().map(event -> mark(event, 0)).distinct().toList();
         Map<String, List<Seat.At>> toAll = new TreeMap<>();
@@ -68,9 +71,12 @@ final class PresenceRead {
 
     private void onStanding(List<Held> standing) {
         Map<String, List<Read.Presence>> onPage = departures(events.stream());
-        Map<String, List<Read.Presence>> earlier = departures(standing.stream().map(Held::asEvent));
+        Map<String, List<Read.Presence>> earlier = departures(standing.stream().map(this::asSeen));
         Map<String, List<Seat.At>> toRaise = new TreeMap<>();
         for (Held held : standing) {
+            if (held.standing().isForgotten()) {
+                continue;
+            }
             Read.Presence seat = held.asEvent();
             long leftAt = highestElsewhere(onPage, seat);
             // A seat with no claim is raised too: the departure may be forgotten by the time that it is claimed again.
@@ -86,6 +92,14 @@ final class PresenceRead {
             boolean missed = overflowed || from.breaksBefore(next);
             done.accept(new Read.PresencePage(events, next.toString(), missed, List.copyOf(silent)));
         });
+    }
+
+    private Read.Presence asSeen(Held held) {
+        Read.Presence event = held.asEvent();
+        return held.standing().isForgotten()
+                ? new Read.Presence(
+                        event.participant(), Math.min(event.generation(), from.highestDeparture()), false, event.cell())
+                : event;
     }
 
     private void restate(Held held) {

@@ -20,7 +20,16 @@ public interface CellRecords {
      *
      * @param mark the generation of its events, which is no lower than that of its seat
      */
-    record Standing(String participant, boolean present, long generation, long mark) {}
+    record Standing(String participant, boolean present, long generation, long mark) {
+        /** Of somebody with no assignment, who may have had one with a mark up to this. */
+        public static Standing forgotten(String participant, long highestMark) {
+            return new Standing(participant, false, 0, highestMark);
+        }
+
+        public boolean isForgotten() {
+            return generation == 0;
+        }
+    }
 
     record Crowd(long room, long listeners) {}
 

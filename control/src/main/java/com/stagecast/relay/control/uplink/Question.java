@@ -118,7 +118,7 @@ public sealed interface Question<R> {
 
     /**
      * Raises the generations of some participants' presence events to these, or with 0 leaves them. The reply says how
-     * each who has an assignment then stands.
+     * each who has an assignment, or may have had one, then stands.
      */
     record Marks(long room, List<Seat.At> marks) implements Question<List<CellRecords.Standing>> {
         @Override

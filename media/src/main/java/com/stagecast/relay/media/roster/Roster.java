@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -38,7 +39,11 @@ public final class Roster {
     /** A join's time is known to the millisecond, and up to another is added to tell joins apart. */
     private static final long DATING_ERROR_US = 2000;
 
+    /** The cluster's clock comes late by its way here, so within this much the host's own is the better. */
+    private static final long CLOCK_TOLERANCE_MS = 500;
+
     private final Env env;
+    private final ClusterClock clusterClock;
     private final Keyring keys;
     private final Catalog catalog;
     private final Outbox outbox;
@@ -53,6 +58,7 @@ public final class Roster {
 
     public Roster(NodeContext context, Mesh mesh) {
         env = context.env();
+        clusterClock = mesh.clock();
         keys = context.keys();
         catalog = mesh.catalog();
         peers = new Peers(context, mesh);
@@ -256,8 +262,11 @@ public final class Roster {
         return seat.participant().equals(CanaryState.PARTICIPANT);
     }
 
+    /** Joins in different cells are ordered by this alone, unless the later shows a receipt. */
     private long clock() {
-        return Math.max(1, env.wallMs()) * 1000;
+        long agreedMs = clusterClock.nowMs();
+        long ms = Math.clamp(env.wallMs(), agreedMs - CLOCK_TOLERANCE_MS, agreedMs + CLOCK_TOLERANCE_MS);
+        return Math.max(1, ms) * 1000;
     }
 
     private boolean isGenuine(Receipt receipt, Seat seat) {

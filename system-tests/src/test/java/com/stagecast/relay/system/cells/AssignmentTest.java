@@ -148,9 +148,9 @@ class AssignmentTest {
     @Test
     void givesTheSeatToTheLaterDeviceEvenIfTheEarlierMetAFastClock() {
         Show show = new Show(Scale.of(1, 3, 100), 1);
-        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().stepWallClock(30_000));
+        show.stepAllClocks(30_000);
         List<Fan> earlier = show.seat(80, ONE);
-        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().stepWallClock(-30_000));
+        show.stepAllClocks(-30_000);
         List<Fan> later = earlier.stream()
                 .map(fan -> show.join(fan.name, ListenerOptions.DEFAULT))
                 .toList();
@@ -164,9 +164,9 @@ class AssignmentTest {
     @Test
     void raisesTheGenerationInAnotherCellByTheReceiptAlone() {
         Show show = new Show(Scale.of(2, 2, 100), 1);
-        show.nodes(Role.VOICE, ONE)
-                .forEach(node -> show.cluster.node(node.name()).process().stepWallClock(30_000));
+        show.stepAllClocks(30_000);
         Fan before = show.seat(1, ONE).getFirst();
+        show.stepAllClocks(-30_000);
         before.phone.kill();
         Fan after = show.join(before.name, new ListenerOptions(TWO, before.machine.receipt()));
         show.runFor(SECOND);

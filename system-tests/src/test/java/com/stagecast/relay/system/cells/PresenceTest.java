@@ -16,7 +16,6 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +96,6 @@ class PresenceTest {
     }
 
     @Test
-    @KnownIssue("the roster after the pause")
     void takesThemInEvenIfItsReaderThenPausesForOverAMinute() {
         show = new Show(Scale.of(2, 2, 100), 1);
         Roster roster = seeAnnLeaveACellWithAFastClock();
@@ -175,11 +173,10 @@ class PresenceTest {
     }
 
     private Roster seeAnnLeaveACellWithAFastClock() {
-        show.nodes(Role.VOICE, TWO)
-                .forEach(node -> show.cluster.node(node.name()).process().stepWallClock(30_000));
+        show.stepAllClocks(30_000);
         Roster roster = new Roster(show);
         seat("ann", TWO).leave();
-        show.runFor(SECOND);
+        show.stepAllClocks(-30_000);
         assertAllHave(List.of(roster));
         return roster;
     }

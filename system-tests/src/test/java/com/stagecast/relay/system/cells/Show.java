@@ -161,6 +161,12 @@ final class Show {
         return rig.injector().inject(fault, victims);
     }
 
+    /** Steps every node's wall clock, and waits until the cluster's has followed. */
+    void stepAllClocks(long byMs) {
+        rig.nodes().forEach(node -> cluster.node(node.name()).process().stepWallClock(byMs));
+        runFor(2 * SECOND);
+    }
+
     /** Cuts a node from these others, in place of any earlier cut. */
     void cut(Node node, List<Node> from) {
         Set<String> names = from.stream().map(Node::name).collect(Collectors.toSet());

@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.cells;
 
+import com.stagecast.relay.control.ops.Read;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Removals and drains do what they say, whatever one host's wall clock does. */
+/** Removals, drains and look-ups do what they say, whatever one host's wall clock does. */
 class WrongClockTest {
     private static final long HOUR_MS = 3_600_000;
 
@@ -83,6 +84,18 @@ class WrongClockTest {
         assertThat(fans).allMatch(Fan::hears);
         show.runFor(3 * SECOND);
         assertThat(fans).noneMatch(Fan::hears);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cell-1, 30000", "cell-2, -30000"})
+    void aLookUpShowsTheLaterJoinThoughOneCellsClocksAreWrong(String wrong, long errorMs) {
+        step(show.nodes(wrong).stream().map(node -> show.cluster.node(node.name())).toList(), errorMs);
+        Fan earlier = show.seat(1, "cell-1").getFirst();
+        earlier.phone.kill();
+        show.join(earlier.name, ListenerOptions.DEFAULT.preferring("cell-2"));
+        show.runFor(SECOND);
+
+        assertThat(show.cluster.ok(new Read.GetAssignment(Show.ROOM, earlier.name)).cell()).isEqualTo("cell-2");
     }
 
     private void step(List<SimNode> nodes, long byMs) {
