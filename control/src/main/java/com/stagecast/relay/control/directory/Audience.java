@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.directory;
 
-import java.util.function.Consumer;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

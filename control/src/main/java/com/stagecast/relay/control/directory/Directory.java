@@ -351,7 +351,9 @@ public final class Directory implements ReplicatedState {
 
     private void sweep() {
         sweeps++;
-        rooms.values().forEach(audience -> assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT, this::onForgotten));
+        rooms.values()
+                .forEach(audience ->
+                        assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT, this::onForgotten));
         rooms.values().removeIf(audience -> audience.size() == 0);
         weigh();
     }

@@ -1,8 +1,8 @@
 package com.stagecast.relay.control.registry;
 
-import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.protocol.door.Receipt;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -72,7 +72,9 @@ final class PresenceCursor {
         return parts.entrySet().stream().anyMatch(part -> {
             String name = part.getKey();
             Long later = next.parts.get(name);
-            boolean mayChange = !name.startsWith("_") || name.equals(LEFT) || (name.startsWith(ERA) && Objects.equals(later, WAS_SILENT));
+            boolean mayChange = !name.startsWith("_")
+                    || name.equals(LEFT)
+                    || (name.startsWith(ERA) && Objects.equals(later, WAS_SILENT));
             return later == null || !(mayChange || later.equals(part.getValue()));
         });
     }

@@ -1,12 +1,12 @@
 package com.stagecast.relay.media.roster;
 
-import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.door.Receipt;

@@ -39,6 +39,7 @@ final class Admission {
     private final Seats seats;
     private final Pace pace;
     private final Turns turns = new Turns();
+    private final Repeats repeats = new Repeats();
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
 
@@ -50,6 +51,11 @@ final class Admission {
         Seat seatFor(Pass pass);
 
         void refuse(Reason reason);
+
+        /** Its token has been shown too often, which counts against its host as a bad one does. */
+        default void refuseRepeat() {
+            refuse(Reason.OVERLOADED);
+        }
     }
 
     private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
@@ -98,12 +104,19 @@ final class Admission {
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
     void join(JoinRequest request, long begunNs, Applicant applicant) {
+        long key = Repeats.keyOf(request.token());
+        if (repeats.isSpent(key, env.nowNs())) {
+            env.post(() -> refuseRepeat(applicant));
+            return;
+        }
         checking++;
         pace.share.onJoin();
         roster.peers().intake().onTaken();
         seats.renewals.receipts.check(request.token(), request.receipt(), checked -> {
             checking--;
-            if (applicant.isWaiting()) {
+            if (checked.bearer().claims() != null && !repeats.trySpend(key, env.nowNs())) {
+                refuseRepeat(applicant);
+            } else if (applicant.isWaiting()) {
                 Reason objection = switch (checked.bearer().judge(catalog, Claims.Access.LISTENER)) {
                     case Bearer.Refused(Reason reason) -> reason;
                     case Bearer.Admitted admitted -> reserve(admitted, checked, begunNs, applicant);
@@ -139,8 +152,16 @@ final class Admission {
         applicant.refuse(reason);
     }
 
+    private void refuseRepeat(Applicant applicant) {
+        if (applicant.isWaiting()) {
+            env.counters().dropped("token_repeated").increment();
+            applicant.refuseRepeat();
+        }
+    }
+
     /** Moves on the joins that wait for a feed. */
     void step(long nowNs) {
+        repeats.step(nowNs);
         if (checking == 0) {
             roster.peers().intake().onIdle();
         }

@@ -248,5 +248,11 @@ final class RemoteListeners implements Guests {
             onChecked.accept(reason != Reason.BAD_TOKEN);
             sayFarewell(session, reason);
         }
+
+        @Override
+        public void refuseRepeat() {
+            onChecked.accept(false);
+            sayFarewell(session, Reason.OVERLOADED);
+        }
     }
 }

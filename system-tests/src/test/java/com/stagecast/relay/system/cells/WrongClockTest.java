@@ -1,10 +1,10 @@
 package com.stagecast.relay.system.cells;
 
-import com.stagecast.relay.control.ops.Read;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
@@ -89,13 +89,20 @@ class WrongClockTest {
     @ParameterizedTest
     @CsvSource({"cell-1, 30000", "cell-2, -30000"})
     void aLookUpShowsTheLaterJoinThoughOneCellsClocksAreWrong(String wrong, long errorMs) {
-        step(show.nodes(wrong).stream().map(node -> show.cluster.node(node.name())).toList(), errorMs);
+        step(
+                show.nodes(wrong).stream()
+                        .map(node -> show.cluster.node(node.name()))
+                        .toList(),
+                errorMs);
         Fan earlier = show.seat(1, "cell-1").getFirst();
         earlier.phone.kill();
         show.join(earlier.name, ListenerOptions.DEFAULT.preferring("cell-2"));
         show.runFor(SECOND);
 
-        assertThat(show.cluster.ok(new Read.GetAssignment(Show.ROOM, earlier.name)).cell()).isEqualTo("cell-2");
+        assertThat(show.cluster
+                        .ok(new Read.GetAssignment(Show.ROOM, earlier.name))
+                        .cell())
+                .isEqualTo("cell-2");
     }
 
     private void step(List<SimNode> nodes, long byMs) {

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One host with no token asks for more checks than a voice server can make. */
+/** One host asks for more checks than a voice server can make. */
 class FloodOfHellosTest {
     private final SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
     private final SimNode voice = cluster.nodes(Role.VOICE).getFirst();
@@ -43,9 +43,19 @@ class FloodOfHellosTest {
     @ValueSource(booleans = {true, false})
     void othersStillJoinAtOnce(boolean hellosOpen) {
         cluster.ok(new Write.CreateRoom("final"));
+        assertOthersJoinAtOnce("nonsense", hellosOpen);
+    }
+
+    @Test
+    void othersStillJoinAtOnceIfItsTokenIsGood() {
+        cluster.ok(new Write.CreateRoom("final"));
+        assertOthersJoinAtOnce(cluster.token("troll", "final", Access.LISTENER), true);
+    }
+
+    private void assertOthersJoinAtOnce(String floodersToken, boolean hellosOpen) {
         voice.process().setWorkNs(600_000);
         SimProcess flooder = cluster.client();
-        flooder.run(new Flooder(flooder, hellosOpen));
+        flooder.run(new Flooder(flooder, floodersToken, hellosOpen));
         cluster.world().runFor(SECOND);
 
         for (int i = 1; i <= 20; i++) {
@@ -92,11 +102,13 @@ class FloodOfHellosTest {
     /** Begins 2,000 handshakes a second, and heeds no advice to wait. */
     private final class Flooder implements Machine {
         private final SimProcess process;
+        private final String token;
         private final boolean hellosOpen;
         private final Map<Long, Dialer> dialers = new HashMap<>();
         private long nextNs;
 
-        Flooder(SimProcess process, boolean hellosOpen) {
+        Flooder(SimProcess process, String token, boolean hellosOpen) {
+            this.token = token;
             this.process = process;
             this.hellosOpen = hellosOpen;
         }
@@ -123,7 +135,7 @@ class FloodOfHellosTest {
         public long onTick() {
             if (process.nowNs() >= nextNs) {
                 nextNs = process.nowNs() + 10 * MS;
-                byte[] body = new JoinRequest("nonsense", new byte[0]).toBytes();
+                byte[] body = new JoinRequest(token, new byte[0]).toBytes();
                 for (int i = 0; i < 20; i++) {
                     Dialer dialer = new Dialer(
                             process, cluster.relay().trust(), server, _ -> true, Dialer.Greeting.withToken(body));
