@@ -25,7 +25,7 @@ regions 300 ms apart and a phone at 90 ms read as 410 ms when the truth is 205.
 So a bridge whose broker is in another region assumes that its questions take at least a third of the best round trip,
 and at most 50 ms is credited. The cap is what bounds the harm if the assumption is false: on a link that has been wholly
 lopsided since it came up, a frame can be up to 50 ms older than it looks. Links within a region, and all clients' links,
-assume nothing.
+assume nothing. [Wall clocks may lower the credit](bug-lopsided-link.md).
 
 ## Sleep
 

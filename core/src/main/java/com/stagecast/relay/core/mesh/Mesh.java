@@ -378,7 +378,7 @@ public final class Mesh implements Machine {
 
     private void onPing(Link link, Reader in) {
         out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000);
-        link.send(clock.tell(link, out));
+        link.send(clock.tell(link, out.u64(env.wallMs())));
         feed.onClaim(link, in.varint());
         link.runs(in.text());
         link.claimsCaughtUp(in.bool());
@@ -388,6 +388,7 @@ public final class Mesh implements Machine {
     private void onPong(Link link, Reader in) {
         long askedNs = in.varint();
         link.clock().onAnswer(askedNs, in.varint(), env.nowNs());
+        link.clock().onWallClocks(askedNs, in.u64() - env.wallMs(), env.nowNs());
         clock.onAnswer(link, askedNs, in);
         link.answers().onAnswer();
     }

@@ -252,7 +252,7 @@ final class Section {
             if (stay++ < i) {
                 playing.set(stay - 1, member);
             }
-            if (cycle == 1 || (slot + member.turn) % cycle + slots >= cycle) {
+            if ((slot + member.turn) % cycle + slots >= cycle) {
                 serve(member, env.nowNs());
             }
         }

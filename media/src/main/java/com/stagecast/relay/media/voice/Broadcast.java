@@ -41,6 +41,7 @@ final class Broadcast {
     private final List<Wave> waves = new ArrayList<>();
     private final List<Wave> playing = new ArrayList<>();
     private long frameNs = USUAL_FRAME_NS;
+    private int framesAsOne = 1;
     private int frameBytes;
     private long frameDueNs;
     private long heldNs;
@@ -108,7 +109,8 @@ final class Broadcast {
     }
 
     void onFrame(FrameBuffer frame, long nowNs) {
-        frameNs = Math.max(frame.durationUs() * 1000L, USUAL_FRAME_NS);
+        framesAsOne = Pace.framesAsOne(frame.durationUs());
+        frameNs = Math.max(frame.durationUs() * 1000L, USUAL_FRAME_NS / framesAsOne);
         frameDueNs = nowNs + frameNs;
         feedAlive = true;
         speaker = SpeakerState.CONNECTED;
@@ -164,7 +166,7 @@ final class Broadcast {
         wave.dueNs = nowNs + promiseNs;
         long owed = Math.clamp(wave.next, backlog.start(), end);
         // One that is late starts afresh from its newest bundle, so waves that have bunched together come apart.
-        int most = Pace.isLate(nowNs - wave.queuedNs) ? bundle() : pace.kept();
+        int most = Pace.isLate(nowNs - wave.queuedNs) ? bundle() : kept();
         long from = pace.sheds() ? Math.max(owed, end - most) : owed;
         int repeats = pace.sheds() || pace.isBusy() || wave.skips || isLull(nowNs) ? 0 : wave.repeats;
         // A wave that has waited takes all that has piled up. Sending the rest apart would double a late server's work.
@@ -185,7 +187,7 @@ final class Broadcast {
     /** Moves a wave past what it was sent, and past the frames that are shed after a whole run. */
     private void advance(Wave wave, long next, long skipped, long sent) {
         wave.run = pace.sheds() ? wave.run + (int) sent : 0;
-        int shed = wave.run >= pace.kept() ? pace.cycle() - pace.kept() : 0;
+        int shed = wave.run >= kept() ? leftOut() : 0;
         wave.skips = shed > 0;
         wave.run = wave.skips ? 0 : wave.run;
         wave.next = next + shed;
@@ -209,7 +211,7 @@ final class Broadcast {
         long from = backlog.after(after);
         boolean isKept =
                 from > backlog.start() || !backlog.before(backlog.start()).equals(Mark.NONE);
-        return isKept && !after.equals(Mark.NONE) && backlog.end() - from <= bundle() + MOST_MADE_UP
+        return isKept && !after.equals(Mark.NONE) && backlog.end() - from <= bundle() + MOST_MADE_UP * framesAsOne
                 ? catchUp(seat, after, Mark.LAST, nowNs)
                 : sendTo(seat, Math.max(backlog.start(), backlog.end() - 1), backlog.end(), false, nowNs);
     }
@@ -261,7 +263,16 @@ final class Broadcast {
     private int bundle() {
         long longestNs = Math.max(Pace.USUAL_FRAMES, pace.kept()) * USUAL_FRAME_NS;
         long most = Math.min(longestNs / frameNs, FanOut.ROOM_FOR_FRAMES / Math.max(1, frameBytes));
-        return Math.clamp(most, 1, pace.kept());
+        return Math.clamp(most, 1, kept());
+    }
+
+    /** How many of this room's frames are sent in a row, before some may be {@link #leftOut}. */
+    private int kept() {
+        return pace.kept() * framesAsOne;
+    }
+
+    private int leftOut() {
+        return (pace.cycle() - pace.kept()) * framesAsOne;
     }
 
     private long holdNs() {
@@ -269,7 +280,7 @@ final class Broadcast {
     }
 
     private long promiseNs(long nowNs) {
-        return isLull(nowNs) ? LULL_BEACON_NS : (bundle() + pace.cycle() - pace.kept()) * frameNs + GRACE_NS;
+        return isLull(nowNs) ? LULL_BEACON_NS : Math.max(USUAL_FRAME_NS, (bundle() + leftOut()) * frameNs) + GRACE_NS;
     }
 
     private boolean isLull(long nowNs) {

@@ -128,7 +128,8 @@ final class FanOut {
             next++;
         }
         if (next > from) {
-            pace.onFramesSent((int) (body.length() / (next - from)), count);
+            int asOne = Pace.framesAsOne(backlog.get(from).durationUs());
+            pace.onFramesSent((int) (body.length() / (next - from)) * asOne, count);
         }
         long frames = next - from;
         for (boolean fits = next == to; fits && copies != 0; frames += fits ? 1 : 0) {

@@ -29,6 +29,9 @@ public final class Pace {
 
     private static final int LAST_STEP = 12;
 
+    /** Opus has no frames under 2.5 ms. */
+    private static final int MOST_AS_ONE = 8;
+
     /** Long enough for a step to show, in the load and in the wait. */
     private static final long ROUND_NS = 120 * Timing.MS;
 
@@ -93,6 +96,11 @@ public final class Pace {
         gauge = counters.get("frames_per_datagram");
         overruns = counters.get("network_overruns_total");
         setStep(leastStep);
+    }
+
+    /** How many frames of this length count as one here, so that short ones cost no more datagrams than usual ones. */
+    public static int framesAsOne(int durationUs) {
+        return Math.clamp(Broadcast.USUAL_FRAME_NS / 1000 / durationUs, 1, MOST_AS_ONE);
     }
 
     /** For an edge, which packs as the server bundles. */

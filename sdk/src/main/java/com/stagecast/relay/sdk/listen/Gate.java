@@ -32,6 +32,8 @@ final class Gate {
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
     private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
 
+    private static final long USUAL_FRAME_MS = 20;
+
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
     final Jam jam = new Jam();
@@ -99,7 +101,7 @@ final class Gate {
         boolean lostOne = skipsOne && head.previous().isAfter(mark()); // else a standby may only have paused
         lossyUntilNs = lostOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
         heard.seen = head.previous().isAfter(heard.seen) ? head.previous() : heard.seen;
-        heard.count((int) (head.holdMs() / 20L) + 1, missed, nowNs);
+        heard.count((int) (head.holdMs() / USUAL_FRAME_MS) + 1, asUsualFrames(missed), nowNs);
         long fresh = 0;
         if (body.remaining() > 0) {
             datagrams++;
@@ -129,6 +131,12 @@ final class Gate {
         }
         heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, from.rttNs(), nowNs);
         return true;
+    }
+
+    /** Short frames travel together, so one lost datagram is not to count as many. */
+    private long asUsualFrames(long frames) {
+        long asOne = last == null ? 1 : Math.max(1, USUAL_FRAME_MS * 1000 / last.durationUs());
+        return (frames + asOne - 1) / asOne;
     }
 
     boolean hasNext(long nowNs) {

@@ -199,6 +199,23 @@ class NearCapacityTest {
                 .isGreaterThan(120);
     }
 
+    /** What is shed is shed in every room of the server. */
+    @ParameterizedTest
+    @ValueSource(ints = {2500, 5000, 10_000})
+    void shortFramesCostNoMoreDatagramsThanUsualOnesSoNothingIsShed(int frameUs) {
+        Show show = new Show(Scale.of(1, 1, LISTENERS_EACH), 1);
+        fill(show, 1);
+
+        show.frameUs = frameUs;
+        show.frameBytes = Math.max(16, 80 * frameUs / 20_000);
+        show.run(2000);
+
+        assertThat(show.count("dropped_total:no_time_to_send")).isZero();
+        assertThat(show.count("frames_per_datagram")).isEqualTo(3);
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(100);
+    }
+
     /** Counts 3 s. The first listener is far away. */
     private static Show behindWithLargeFrames() {
         Show show = new Show(Scale.of(1, 1, LISTENERS_EACH + 1), 1);

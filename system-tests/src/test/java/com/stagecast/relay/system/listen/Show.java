@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 
 /** A simulated cluster with one room, a caster and phones. Each payload holds its number and its true capture time. */
@@ -57,6 +58,9 @@ final class Show {
 
     /** What lies between all the servers and all the phones, if anything. */
     Bottleneck bottleneck;
+
+    /** How long a datagram takes unless it is a phone's. */
+    ToLongBiFunction<Address, Address> delayNs = (_, _) -> LAN_NS;
 
     boolean talking = true;
     int frameUs = 20_000;
@@ -254,9 +258,9 @@ final class Show {
         Core receiver = cores.get(to);
         LongConsumer arrive = receiver == null
                 ? arriveAfterNs
-                : delayNs -> world.after(delayNs, () -> receiver.onArrival(from, datagram, phone != null));
+                : afterNs -> world.after(afterNs, () -> receiver.onArrival(from, datagram, phone != null));
         if (phone == null) {
-            arrive.accept(LAN_NS);
+            arrive.accept(delayNs.applyAsLong(from, to));
             return;
         }
         long queuedNs = bottleneck == null ? 0 : bottleneck.admit(datagram);
