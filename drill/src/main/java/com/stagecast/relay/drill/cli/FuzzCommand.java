@@ -35,6 +35,9 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--failover", description = RandomCommand.FAILOVER)
     private boolean failover;
 
+    @Option(names = "--handoffs", description = RandomCommand.HANDOFFS)
+    private boolean handoffs;
+
     @Option(
             names = "--bursts",
             split = ",",
@@ -58,6 +61,9 @@ public final class FuzzCommand implements Callable<Integer> {
                 > 1) {
             throw new IllegalArgumentException("FILE, --harsh and --failover exclude each other");
         }
+        if (handoffs && (harsh || !files.isEmpty())) {
+            throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
+        }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
@@ -69,13 +75,13 @@ public final class FuzzCommand implements Callable<Integer> {
     }
 
     private Series random() {
-        String kind = failover ? " --failover" : harsh ? " --harsh" : "";
+        String kind = (failover ? " --failover" : harsh ? " --harsh" : "") + (handoffs ? " --handoffs" : "");
         return new Series(
                 "random" + kind,
                 seed -> Scenario.parse(
                         failover
-                                ? RandomLosses.toToml(seed)
-                                : RandomScenario.usual(seed, harsh).toToml()),
+                                ? RandomLosses.toToml(seed, handoffs)
+                                : RandomScenario.usual(seed, harsh).toToml(handoffs)),
                 "random --seed SEED" + kind + " >s.toml && stagecast drill s.toml --sim");
     }
 

@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 public final class RandomCommand implements Runnable {
     static final String FAILOVER = "Loses voice servers and machines, and judges by the failover's limits.";
 
+    static final String HANDOFFS = "Has holders talk until the floor is taken, and judges the silence of each hand-off.";
+
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seed;
 
@@ -18,6 +20,9 @@ public final class RandomCommand implements Runnable {
 
     @Option(names = "--failover", description = FAILOVER)
     private boolean failover;
+
+    @Option(names = "--handoffs", description = HANDOFFS)
+    private boolean handoffs;
 
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
@@ -33,20 +38,23 @@ public final class RandomCommand implements Runnable {
 
     @Override
     public void run() {
+        if (harsh && handoffs) {
+            throw new IllegalArgumentException("--harsh judges no silence, so it does not go with --handoffs");
+        }
         if (failover) {
             if (harsh
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {
-                throw new IllegalArgumentException("--failover takes no other option than --seed");
+                throw new IllegalArgumentException("--failover takes no other options than --seed and --handoffs");
             }
-            System.out.print(RandomLosses.toToml(seed));
+            System.out.print(RandomLosses.toToml(seed, handoffs));
             return;
         }
         if (faults < 0 || listeners < 1 || !(settleS >= 1 && settleS <= 600)) {
             throw new IllegalArgumentException("--faults and --listeners must be positive, and --settle from 1 to 600");
         }
         int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
-        System.out.print(new RandomScenario(seed, harsh, count, listeners, settleS).toToml());
+        System.out.print(new RandomScenario(seed, harsh, count, listeners, settleS).toToml(handoffs));
     }
 }

@@ -22,7 +22,17 @@ public final class RandomLosses {
         {1, 1}, {2, 2}, {1, 1, 1}, {2, 1, 1}, {1, 1, 1, 1}, {2, 2, 2}, {3, 2, 1}, {1, 1, 1, 3}, {1, 1, 1, 1, 1, 1}
     };
 
+    /** Often enough that most losses fall in a hand-off or beside one. */
+    private static final String TURNS = """
+            speakers = 3
+            turn_s = [0.3, 1.5]
+            contested = 0.1
+            straight_back = 0.1
+            holder_talks_on = true
+            """;
+
     private final long seed;
+    private final boolean handoffs;
     private final Dice dice;
     private final Kind kind;
     private final int[] machines;
@@ -39,8 +49,9 @@ public final class RandomLosses {
         SEQUENCE
     }
 
-    private RandomLosses(long seed) {
+    private RandomLosses(long seed, boolean handoffs) {
         this.seed = seed;
+        this.handoffs = handoffs;
         dice = new Dice(Seeds.mix(seed));
         kind = dice.chance(0.1) ? Kind.CALM : dice.chance(0.4) ? Kind.SEEN : Kind.SEQUENCE;
         machines = MACHINES[dice.whole(0, MACHINES.length - 1)];
@@ -49,7 +60,12 @@ public final class RandomLosses {
     }
 
     public static String toToml(long seed) {
-        return new RandomLosses(seed).write();
+        return toToml(seed, false);
+    }
+
+    /** @param handoffs whether the floor keeps changing hands, among the same losses */
+    public static String toToml(long seed, boolean handoffs) {
+        return new RandomLosses(seed, handoffs).write();
     }
 
     private String write() {
@@ -58,7 +74,7 @@ public final class RandomLosses {
             case SEEN -> lose(settledS() + dice.between(0, 1), dice.oneOf(SEEN_BY_THE_CELL)) + MENDED_S;
             case SEQUENCE -> sequence();
         };
-        return audience(runS) + links() + faults + limits();
+        return audience(runS) + links() + faults + limits() + (handoffs ? RandomScenario.HANDOFF_LIMIT : "");
     }
 
     /** A cell keeps room for one machine, so losses overlap only where there are seats to spare, and a third machine. */
@@ -146,7 +162,7 @@ public final class RandomLosses {
                         frames,
                         kind == Kind.SEEN ? 1 : dice.whole(1, 3),
                         listeners,
-                        churn ? "stay_s = [3, 40]\n" : "",
+                        (churn ? "stay_s = [3, 40]\n" : "") + (handoffs ? TURNS : ""),
                         dice.oneOf("none", "none", "dtx", "nothing"));
     }
 

@@ -18,6 +18,8 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
     /** Enough in the simulation, where a process starts in no time. */
     public static final double USUAL_SETTLE_S = 3;
 
+    static final String HANDOFF_LIMIT = "handoff_gap_ms = 500\n";
+
     private static final String SAFETY = """
             "lost_acks", "out_of_order", "duplicates", "wrong_room_or_bytes", "played_late", "fenced_frames", \
             "two_holders\"""";
@@ -28,6 +30,11 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
     }
 
     public String toToml() {
+        return toToml(false);
+    }
+
+    /** @param handoffs whether holders talk until they lose the floor, so that the silence of hand-offs can be judged */
+    public String toToml(boolean handoffs) {
         Dice dice = new Dice(harsh ? ~seed : seed);
         int cells = dice.whole(2, 4);
         int servers = dice.whole(2, 3);
@@ -36,7 +43,7 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         double runS =
                 split ? schedule.split(faults) : harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults, settleS);
         String turnS = split ? "[5, 20]" : harsh ? "[0.2, 3]" : "[1, 3]";
-        return header(dice, cells, servers, runS) + rooms(dice, turnS) + links(dice) + schedule + limits();
+        return header(dice, cells, servers, runS) + rooms(dice, turnS, handoffs) + links(dice) + schedule + limits() + (handoffs ? HANDOFF_LIMIT : "");
     }
 
     private String header(Dice dice, int cells, int servers, double runS) {
@@ -70,7 +77,8 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                         dice.whole(20, harsh ? 200 : 80));
     }
 
-    private String rooms(Dice dice, String turnS) {
+    private String rooms(Dice dice, String turnS, boolean handoffs) {
+        String stubborn = harsh ? "0.9, for_s = [1, 5]" : "0.6, for_s = [0.3, 3]";
         return """
                 [[rooms]]
                 id = "match"
@@ -81,7 +89,7 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                 turn_s = %s
                 contested = 0.25
                 straight_back = 0.25
-                deposed_keeps_sending = { share = %s }
+                %s
                 first_sequence = "%s"
 
                 [[rooms]]
@@ -112,7 +120,7 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                         listeners,
                         RandomFaults.FILLED_S - 1,
                         turnS,
-                        harsh ? "0.9, for_s = [1, 5]" : "0.6, for_s = [0.3, 3]",
+                        handoffs ? "holder_talks_on = true" : "deposed_keeps_sending = { share = " + stubborn + " }",
                         dice.oneOf("zero", "near_wrap"),
                         dice.oneOf("none", "none", "dtx", "nothing"));
     }

@@ -62,6 +62,11 @@ final class Silences {
 
     /** The frames that were missed in a period go with the longest of the gaps that they count in. */
     private void judge(Period period) {
+        Period.Gap handoff = period.handoff;
+        if (handoff != null
+                && evidence.failureOf(handoff.who().cell(), handoff.heardUpToNs(), handoff.toNs()).isEmpty()) {
+            tally.measure(Key.HANDOFF_GAP_MS, handoff.lengthNs() / 1e6, handoff.toNs(), handoff.who());
+        }
         long missedInFaults = period.missedInFaults;
         for (Period.Gap gap : period.gaps()) {
             long bySettled = gap.situation() == Situation.SETTLED ? period.missedBySettled : 0;

@@ -152,7 +152,7 @@ public final class Ear {
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
         if (hasHeard() && (frame.grant() != lastGrant || (talksOn() && !(isOwed && lastWasOwed)))) {
-            closeHandoffGap(slot, nowNs);
+            closeHandoffGap(slot, period, nowNs);
         }
         if (!hasHeard()) {
             firstCaptureNs = script.captureNs(slot);
@@ -270,12 +270,15 @@ public final class Ear {
     }
 
     /** No frame is owed in a hand-off, so the script says which part of a silence was a pause. */
-    private void closeHandoffGap(int slot, long nowNs) {
+    private void closeHandoffGap(int slot, int period, long nowNs) {
         long fromNs = script.captureNs(lastSlot + 1);
         long toNs = Math.max(fromNs, script.captureNs(slot));
         long pausesNs = toNs - fromNs - script.speechNs(fromNs, toNs);
         if (isUndisturbed()) {
-            tally.measure(Key.HANDOFF_GAP_MS, Math.max(0, nowNs - lastPlayedNs - pausesNs) / 1e6, nowNs, lastWho);
+            long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs);
+            long heardNs = script.captureNs(lastSlot);
+            lastCell.period(period)
+                    .addHandoff(new Period.Gap(gapNs, 0, heardNs, lastPlayedNs, nowNs, lastWho, situation(nowNs), true));
         }
     }
 

@@ -29,6 +29,9 @@ public final class Period {
      */
     private final @Nullable Gap[] longest = new Gap[2 * Situation.values().length];
 
+    /** The longest silence of a hand-off that ended here. */
+    public @Nullable Gap handoff;
+
     /**
      * The time between two played frames.
      *
@@ -65,6 +68,12 @@ public final class Period {
         }
     }
 
+    void addHandoff(@Nullable Gap gap) {
+        if (gap != null && (handoff == null || gap.lengthNs > handoff.lengthNs)) {
+            handoff = gap;
+        }
+    }
+
     private static int index(Situation situation, boolean cleanLink) {
         return 2 * situation.ordinal() + (cleanLink ? 0 : 1);
     }
@@ -76,5 +85,6 @@ public final class Period {
         missedInFaults += other.missedInFaults;
         missedBySettled += other.missedBySettled;
         other.gaps().forEach(this::add);
+        addHandoff(other.handoff);
     }
 }
