@@ -9,8 +9,14 @@
 **Fix.** Brokers leave a bookmark of each room's sequence with the lane's bridges and voice servers. Subscriptions carry its digest, so the newest spreads both ways, and a new broker moves a source above it. It is sealed, so that a faulty cell cannot use up the sequences.
 Lanes keep theirs apart: otherwise a replaced source that one broker still carried would be raised above its successor.
 
-What is left: if every node of the room stops at once, listeners keep their marks and nobody keeps a bookmark. The clock then decides, as before. A listener's own mark cannot be believed, and brokers have no disk; closing this takes a record in the registry.
+That left the case in which every node stops at once: listeners keep their marks, and nobody a bookmark. So a broker also files its bookmark in the registry's log, and asks for the one on file when a holder comes.
+Only a leader that has applied the whole log answers. Only the slot's holder asks, since a deposed broker would raise a replaced source above its successor.
+On real processes, with one broker's clock 30 minutes fast and every node killed in a break, two listeners who stayed played 0 frames in 6 s before, and 307 after.
 
-**Cost.** Two more bytes for each room in a subscription, and about 45 on each hop for each new source and every 16,384 frames. One map look-up for each admitted frame. Not measured.
+**Still open.** Audio does not wait for the registry, so a source that starts while it is down is not on file. If that source's broker has a fast clock, and every other node stops before the registry is back, the clock decides as before.
 
-**Test.** `SourcesTest`, whose test of the whole cluster's restart is expected to fail, and `RandomSourcesTest`.
+**Rejected, and not built.** Bases from a counter in the log in place of the clock would close that, but not cover a speaker whose own count jumps, or encoders that take turns faster than the counter runs. One high-water mark for the whole cluster would let any speaker use up every room's sequences.
+
+**Cost.** Two more bytes for each room in a subscription, and about 45 on each hop for each new source and every 16,384 frames. One map look-up for each admitted frame. In the registry, one command in each lane for each grant or new source and every 262,144 frames, about 160 bytes of heap for each room that has been spoken in, and a new part of the snapshot. Not measured.
+
+**Test.** `SourcesTest`, and `RandomSourcesTest`, which ends each history with a restart of every node. For what is open, `SourcesTest.theHolderIsHeardEvenIfTheRegistryWasDownWhileTheClockWasFast`.

@@ -10,9 +10,14 @@
 promises for the old one. A notice now passes only through the log's check that it is still the room's, so a pass cannot race a renewal. Spin's
 `OLD_PROMISE_COUNTS` shows the need.
 
-**Still open.** Who the holder was is in no snapshot, so a member that has the notice only from one cannot give it again. Nor is it given again while an
-earlier hand-off of the room is unfinished.
+The first fix left three cases, which are now mended too:
 
-**Cost.** A new log command, which older builds cannot read.
+| The notice was not given again | Now |
+|---|---|
+| By a member that had it only from a snapshot | Snapshots say whom each notice ends |
+| While an earlier hand-off of the room was unfinished, which under a new leader it stayed | The state keeps that hand-off's wait, and any leader passes it when the wait is over |
+| To a holder who had ever been removed from the room | The command names the removal that the holder had come back from, so only a later one stops it |
 
-**Test.** `NoticeTest.givesTheHolderTheLaneOfABrokerThatCameDuringAPendingGrant`.
+**Cost.** A new log command and a new part of the snapshot, which older builds cannot read.
+
+**Tests.** `NoticeTest.givesTheHolderTheLaneOfABrokerThatCameDuringAPendingGrant`, the two `NoticeTest.givesThatLaneTo…`, and `RegistryStateTest.canGiveANoticeAgainAndWaitOutAnEarlierOneAfterASnapshot`.

@@ -5,7 +5,6 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -46,7 +45,7 @@ final class Barrier {
     private final Proposer proposer;
     private final Map<Long, Run> runs = new HashMap<>();
     private final Map<Long, List<Errand>> errands = new HashMap<>();
-    private long inheritedUpTo;
+    private long inheritedUpTo = NEVER;
     private long firstMark;
     private long checkAtNs;
     private long restUntilNs;
@@ -54,6 +53,7 @@ final class Barrier {
     private static final class Run {
         final Confirmation confirmation;
         long proposeAtNs;
+        long waitEndsAtNs = NEVER;
 
         @Nullable
         Changeover changeover;
@@ -93,8 +93,8 @@ final class Barrier {
     void reset(boolean leading) {
         runs.clear();
         wake();
+        inheritedUpTo = NEVER;
         if (leading) {
-            inheritedUpTo = NEVER;
             firstMark = env.random().nextLong();
             proposer.propose(new Command.Mark(firstMark));
         }
@@ -104,6 +104,11 @@ final class Barrier {
         if (mark == firstMark) {
             inheritedUpTo = catalog.version();
         }
+    }
+
+    /** Whether this member leads, and has applied all that earlier leaders committed. */
+    boolean hasInherited() {
+        return inheritedUpTo != NEVER;
     }
 
     /** Calls back once the room's brokers carry nothing without having this member's present catalog. */
@@ -183,7 +188,9 @@ final class Barrier {
 
     private long silentAtNs(Fence fence, Run run, Map<Lane, Blocked> byLane, long now) {
         if (state.fences().isOvertaken(fence)) {
-            return run.changeover == null ? NEVER : run.changeover.silentAtNs();
+            long waitNs = state.fences().waitNs(fence);
+            run.waitEndsAtNs = waitNs == 0 ? NEVER : Math.min(run.waitEndsAtNs, now + waitNs);
+            return Math.min(run.waitEndsAtNs, run.changeover == null ? NEVER : run.changeover.silentAtNs());
         }
         Room room = catalog.room(fence.roomId());
         if (room == null || !room.notice().isGiven()) {
@@ -193,13 +200,12 @@ final class Barrier {
         if (run.changeover == null) {
             run.changeover = new Changeover(env, mesh, brokers, warden, proposer, fence);
         }
-        Floor leaver = state.fences().leaverOf(fence);
-        if (leaver != null
+        Command renewal = state.renewalOf(fence);
+        if (renewal != null
                 && !room.notice().isScheduled()
-                && (fence.version() <= inheritedUpTo || run.changeover.lacksALane())
-                && catalog.removedParticipant(room.id(), leaver.speaker()) == null) {
+                && (fence.version() <= inheritedUpTo || run.changeover.lacksALane())) {
             // An earlier leader may have left deadlines that this one cannot move.
-            proposer.propose(new Command.Renew(fence.version(), leaver));
+            proposer.propose(renewal);
             checkAtNs = Math.min(checkAtNs, now + PROPOSE_AGAIN_NS);
             return NEVER;
         }

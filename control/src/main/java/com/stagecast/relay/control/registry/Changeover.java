@@ -155,11 +155,20 @@ final class Changeover {
         if (now >= roundAtNs) {
             roundAtNs = now + ROUND_NS;
             long leftNs = Math.max(0, silentAtNs - now);
+            sides.forEach(this::level);
             sides.forEach(
                     side -> send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
             proposer.propose(new Command.Schedule(fence.version(), leftNs));
         }
         return roundAtNs;
+    }
+
+    /** The successor waits for the later deadline, so the lane with the earlier one may as well carry on until then. */
+    private void level(Side side) {
+        if (side.promise != null && side.silentAtNs + ROUND_NS < silentAtNs) {
+            long untilNs = side.promise.clockNs() + silentAtNs - side.answeredNs - Timing.CLOCK_MARGIN_NS;
+            send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
+        }
     }
 
     private boolean answers(Side side) {

@@ -26,6 +26,8 @@ public enum Topic {
     CELL_CLOCK,
     /** Seats that newer joins have replaced, from their voice server to the others of its cell. */
     REPLACEMENTS,
+    /** How far rooms' sequences have come, between a broker and the registry. */
+    BOOKMARKS,
     /** Who is there, for operators: bridge to broker, and broker to registry. */
     CENSUS,
     /** A bridge's roll call of its cell's voice servers. */

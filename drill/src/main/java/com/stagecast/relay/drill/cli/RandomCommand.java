@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 public final class RandomCommand implements Runnable {
     static final String FAILOVER = "Loses voice servers and machines, and judges by the failover's limits.";
 
-    static final String HANDOFFS = "Has holders talk until the floor is taken, and judges the silence of each hand-off.";
+    static final String HANDOFFS =
+            "Has holders talk until the floor is taken, and judges the silence of each hand-off.";
 
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seed;

@@ -43,7 +43,12 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         double runS =
                 split ? schedule.split(faults) : harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults, settleS);
         String turnS = split ? "[5, 20]" : harsh ? "[0.2, 3]" : "[1, 3]";
-        return header(dice, cells, servers, runS) + rooms(dice, turnS, handoffs) + links(dice) + schedule + limits() + (handoffs ? HANDOFF_LIMIT : "");
+        return header(dice, cells, servers, runS)
+                + rooms(dice, turnS, handoffs)
+                + links(dice)
+                + schedule
+                + limits()
+                + (handoffs ? HANDOFF_LIMIT : "");
     }
 
     private String header(Dice dice, int cells, int servers, double runS) {

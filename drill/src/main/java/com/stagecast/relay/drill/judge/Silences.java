@@ -64,7 +64,8 @@ final class Silences {
     private void judge(Period period) {
         Period.Gap handoff = period.handoff;
         if (handoff != null
-                && evidence.failureOf(handoff.who().cell(), handoff.heardUpToNs(), handoff.toNs()).isEmpty()) {
+                && evidence.failureOf(handoff.who().cell(), handoff.heardUpToNs(), handoff.toNs())
+                        .isEmpty()) {
             tally.measure(Key.HANDOFF_GAP_MS, handoff.lengthNs() / 1e6, handoff.toNs(), handoff.who());
         }
         long missedInFaults = period.missedInFaults;

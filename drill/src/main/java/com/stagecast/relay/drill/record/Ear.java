@@ -278,7 +278,8 @@ public final class Ear {
             long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs);
             long heardNs = script.captureNs(lastSlot);
             lastCell.period(period)
-                    .addHandoff(new Period.Gap(gapNs, 0, heardNs, lastPlayedNs, nowNs, lastWho, situation(nowNs), true));
+                    .addHandoff(
+                            new Period.Gap(gapNs, 0, heardNs, lastPlayedNs, nowNs, lastWho, situation(nowNs), true));
         }
     }
 

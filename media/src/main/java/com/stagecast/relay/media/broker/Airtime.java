@@ -118,7 +118,6 @@ final class Airtime {
         for (Turn turn : turnsOf(close.room())) {
             if (turn.fence <= close.version()) {
                 if (turn.deadlineNs == NEVER) {
-                    turn.opensAtNs = NEVER;
                     turn.deadlineNs = firstNs;
                     turn.promisedNs = env.nowNs();
                     turn.promisedTo = close.asker();
@@ -130,6 +129,7 @@ final class Airtime {
                     turn.deadlineNs = Math.max(turn.deadlineNs, close.untilNs());
                 }
                 latestNs = Math.max(latestNs, turn.deadlineNs);
+                openAtNs = Math.min(openAtNs, turn.opensAtNs); // it may only now have time left
             }
         }
         return latestNs;
@@ -148,11 +148,12 @@ final class Airtime {
         return lease.isHeld(env.nowNs()) ? missedUpTo : 0;
     }
 
-    /** Whether a speaker has gone on sending since being given a deadline. */
+    /** Whether a speaker has gone on sending since being given a deadline, or is kept from starting by it. */
     boolean isTalkingOn(long room) {
         long recentNs = env.nowNs() - Timing.MAX_AGE_NS;
         return turnsOf(room).stream()
-                .anyMatch(turn -> turn.mayExtend && turn.offeredNs > Math.max(turn.promisedNs, recentNs));
+                .anyMatch(turn -> turn.mayExtend
+                        && (turn.offeredNs > Math.max(turn.promisedNs, recentNs) || env.nowNs() >= turn.opensAtNs));
     }
 
     /** Names each room in which a successor's turn has come, and returns when to call again. */
@@ -161,12 +162,13 @@ final class Airtime {
         if (now >= openAtNs) {
             openAtNs = NEVER;
             byRoom.forEach((room, turns) -> turns.forEach(turn -> {
-                if (now >= turn.opensAtNs) {
+                if (now < turn.opensAtNs) {
+                    openAtNs = Math.min(openAtNs, turn.opensAtNs);
+                } else if (now < turn.deadlineNs) {
                     turn.open = true;
                     turn.opensAtNs = NEVER;
                     opened.accept(room);
                 }
-                openAtNs = Math.min(openAtNs, turn.opensAtNs);
             }));
         }
         return openAtNs;
@@ -232,7 +234,8 @@ final class Airtime {
                     .reduce(env.nowNs() + room.notice().opensAfterNs(), Math::min);
             openAtNs = Math.min(openAtNs, turn.opensAtNs);
             List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(1));
-            turns.removeIf(old -> !old.open || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);
+            turns.removeIf(
+                    old -> (!old.open && old.deadlineNs == NEVER) || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);
             turns.add(turn);
         }
     }

@@ -37,6 +37,7 @@ public final class Broker implements Machine {
     private final Lease lease;
     private final Airtime airtime;
     private final Witness witness;
+    private final Numbering numbering;
     private final Publisher bridges;
     private final Speakers speakers;
     private final CensusTaker census;
@@ -50,7 +51,7 @@ public final class Broker implements Machine {
         lease = new Lease(env, mesh, self.lane());
         airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
         witness = new Witness(env, mesh.catalog(), airtime);
-        Numbering numbering = new Numbering(context, mesh);
+        numbering = new Numbering(context, mesh);
         bridges = new Publisher(
                 env, mesh.catalog(), numbering.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
         Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
@@ -83,7 +84,8 @@ public final class Broker implements Machine {
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             census.call(env.nowNs(), bridges::vouchForSpeaker);
         }
-        return Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
+        long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
+        return Math.min(nextNs, numbering.onTick());
     }
 
     private boolean admit(long roomId, String speaker, FrameBuffer frame) {

@@ -12,7 +12,7 @@ import java.util.Arrays;
 
 /**
  * Gives each source a base above every mark of its grant, since a listener's never goes back. What this broker has not
- * seen itself, it has from the {@link Bookmark}s that its predecessors left with the cells.
+ * seen itself, it has from the {@link Bookmark}s that its predecessors left with the cells and the registry.
  */
 final class Numbering {
     /** Clears whatever the last source sent that only the other broker saw. */
@@ -21,7 +21,10 @@ final class Numbering {
     /** A bookmark is renewed after this many frames, so a mark is less than half a step above even an old one. */
     private static final long BOOKMARK_EVERY = BASE_STEP / 64;
 
-    /** Bases also follow the wall clock, which is all that is left once every node of a room has stopped at once. */
+    /** The same holds for the registry's, each of which costs a write. */
+    private static final long FILE_EVERY = BASE_STEP / 4;
+
+    /** Bases also follow the wall clock, which is all that is left if every bookmark is lost. */
     private static final long BASE_PER_MS = 1024;
 
     /** Leaves half of all sequences, however fast that clock is. */
@@ -30,10 +33,21 @@ final class Numbering {
     final Bookmarks bookmarks;
 
     private final NodeContext context;
+    private final Filing filing;
 
     Numbering(NodeContext context, Mesh mesh) {
         this.context = context;
         bookmarks = new Bookmarks(mesh, this::isGenuine);
+        filing = new Filing(
+                mesh,
+                context.self(),
+                bookmarks,
+                FILE_EVERY,
+                filed -> leave(filed.room(), filed.grant(), filed.sequence(), filed.source(), filed.base()));
+    }
+
+    long onTick() {
+        return filing.onTick(context.env().nowNs());
     }
 
     /** One lane's bases are even and the other's odd, so two sources never get the same, and one is always the newer. */
@@ -44,6 +58,7 @@ final class Numbering {
 
     /** The base as it is, unless frames under it would fall behind those of an earlier source. */
     long clearOfEarlier(long room, long grant, long source, long base) {
+        filing.settle(room);
         Bookmark last = bookmarks.of(room);
         boolean isOwn = last.source() == source && last.base() <= base;
         return last.grant() != grant || isOwn || base > last.sequence() + BASE_STEP / 2
@@ -55,9 +70,13 @@ final class Numbering {
         Bookmark last = bookmarks.of(room);
         if (frame.grant() > last.grant()
                 || (frame.grant() == last.grant() && frame.sequence() >= last.sequence() + BOOKMARK_EVERY)) {
-            byte[] seal = seal(context.coreKey(), room, frame.grant(), frame.sequence(), source, base);
-            bookmarks.offer(room, new Bookmark(frame.grant(), frame.sequence(), source, base, seal));
+            leave(room, frame.grant(), frame.sequence(), source, base);
         }
+    }
+
+    private void leave(long room, long grant, long sequence, long source, long base) {
+        byte[] seal = seal(context.coreKey(), room, grant, sequence, source, base);
+        bookmarks.offer(room, new Bookmark(grant, sequence, source, base, seal));
     }
 
     private boolean isGenuine(long room, Bookmark shown) {

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * How long a room is silent when a talking holder is replaced and a broker is lost at some moment of it. For a finer
@@ -150,13 +151,13 @@ class HandoffSilenceTest {
         }
     }
 
-    /** The first successor's turn is called off, and the restarted broker counts 420 ms from its start. */
-    @Test
-    @KnownIssue("a second grant beside a restart")
-    void carriesOnThroughASecondGrantJustAfterABrokerRestarted() {
+    /** The restarted broker counts 420 ms from its start, which the first successor fills. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 330, 400})
+    void carriesOnThroughASecondGrantJustAfterABrokerRestarted(int afterMs) {
         Stage stage = new Stage(3, 1);
         stage.begin(new Write.GrantFloor(ROOM, "bob"));
-        stage.world.runFor(330 * MS);
+        stage.world.runFor(afterMs * MS);
         stage.restart("broker-a1");
 
         stage.grant("cat");
@@ -165,6 +166,23 @@ class HandoffSilenceTest {
         assertThat(stage.longestGapNs("cell-1"))
                 .as("a second grant beside a restart")
                 .isLessThan(GOAL_NS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @Test
+    void carriesOnWhenABrokerIsLostBeforeItsPromiseForASecondGrant() {
+        for (long atNs = 0; atNs < 16 * MS; atNs += 2 * MS) {
+            Stage stage = new Stage(3, 1);
+            stage.delay("broker-a1", 3 * MS);
+            stage.begin(new Write.GrantFloor(ROOM, "bob"));
+            stage.world.runFor(100 * MS);
+            stage.world.after(atNs, () -> stage.kill("broker-a1"));
+            stage.grant("cat");
+            stage.world.runFor(SECOND);
+
+            assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS);
+            assertThat(stage.fencedFrames()).isEmpty();
+        }
     }
 
     /** Closely while the messages fly, and then through the wait for the deadline. */

@@ -12,6 +12,7 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -171,6 +172,45 @@ class NoticeTest {
         stage.harm(Harm.NONE);
         stage.world.runFor(5 * SECOND);
         assertThat(stage.turns(FAR)).containsExactly("ann", "bob");
+    }
+
+    @Test
+    void givesThatLaneToAHolderWhoWasOnceRemovedAndCameBack() {
+        stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cat"));
+        stage.world.runFor(2 * SECOND);
+        long datedMs = stage.cluster.wallMs() + Claims.LEEWAY_MS; // as good as a token from a minute later
+        stage.speak("cat", stage.cluster.token(new Claims("cat", ROOM, Claims.Access.SPEAKER, datedMs, 2 * datedMs)));
+        stage.grant("cat");
+        stage.world.runFor(SECOND);
+        stage.harm(Harm.between("registry", "cell"));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(20 * MS);
+
+        assertARestartedBrokerCarries("cat");
+    }
+
+    @Test
+    void givesThatLaneToAHolderWhoseOwnHandOffTheLastLeaderLeftUnfinished() {
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(100 * MS);
+        stage.harm(Harm.between("registry", "cell"));
+        stage.begin(new Write.GrantFloor(ROOM, "cat"));
+        stage.world.runFor(20 * MS);
+        stage.kill(stage.leader());
+        stage.world.runFor(2 * SECOND);
+
+        assertARestartedBrokerCarries("bob");
+    }
+
+    private void assertARestartedBrokerCarries(String holder) {
+        long sinceNs = stage.world.nowNs();
+        stage.restart("broker-a1");
+        stage.world.runFor(2 * SECOND);
+        stage.kill("broker-b1");
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1", sinceNs)).isLessThan(200 * MS);
+        assertThat(stage.turns("cell-1")).endsWith(holder);
     }
 
     @Test

@@ -120,8 +120,11 @@ final class Stage {
     }
 
     void speak(String name) {
+        speak(name, cluster.token(name, ROOM, Claims.Access.SPEAKER));
+    }
+
+    void speak(String name, String token) {
         SimProcess process = client(name);
-        String token = cluster.token(name, ROOM, Claims.Access.SPEAKER);
         talk(
                 name,
                 process,

@@ -64,6 +64,22 @@ class RandomSourcesTest {
             take(history.getLast());
         }
         assertThat(encoders).allMatch(encoder -> encoder.ended == null);
+        assertHeardAfterEveryNodeRestartsInABreak();
+    }
+
+    /** Last, since the encoders' registrations do not outlive it. */
+    private void assertHeardAfterEveryNodeRestartsInABreak() {
+        encoders.forEach(each -> each.on = false);
+        stopApp();
+        studio.restart(studio.cluster.layout().nodes());
+        studio.run(15_000);
+        long sinceNs = studio.now();
+        app = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.run(2000);
+
+        assertThat(studio.gapMsSince(sinceNs))
+                .as("the gap after %s and a restart of all", history)
+                .isLessThan(500);
     }
 
     private void take(Step step) {

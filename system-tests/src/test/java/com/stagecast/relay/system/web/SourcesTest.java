@@ -85,10 +85,23 @@ class SourcesTest {
     }
 
     @Test
-    @KnownIssue("the new source's gap")
     void theHolderIsHeardAfterAFastClockAndARestartOfEveryNodeAtOnce() {
         speakThroughAFastClock();
         studio.restart(studio.cluster.layout().nodes());
+        studio.run(15_000);
+
+        assertANewSourceIsHeard();
+    }
+
+    @Test
+    @KnownIssue("the new source's gap")
+    void theHolderIsHeardEvenIfTheRegistryWasDownWhileTheClockWasFast() {
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        speakThroughAFastClock();
+        studio.cluster.layout().nodes().stream()
+                .filter(node -> !node.has(Role.REGISTRY))
+                .forEach(studio.cluster.fleet()::kill);
+        studio.cluster.layout().nodes().forEach(studio.cluster.fleet()::start);
         studio.run(15_000);
 
         assertANewSourceIsHeard();

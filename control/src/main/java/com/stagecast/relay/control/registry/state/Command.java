@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -36,8 +37,15 @@ public sealed interface Command {
     /** The brokers have promised that the voice which this notice ends is silent within the given time. */
     record Schedule(long fence, long afterNs) implements Command {}
 
-    /** Gives a notice that is not scheduled again, to the holder of this floor. */
-    record Renew(long fence, Floor leaver) implements Command {}
+    /**
+     * Gives a notice that is not scheduled again, to the holder of this floor.
+     *
+     * @param removedAtMs of a removal that the holder had come back from, or 0
+     */
+    record Renew(long fence, Floor leaver, long removedAtMs) implements Command {}
+
+    /** A broker's word on how far a room's sequences have come in its lane. */
+    record File(Lane lane, FiledBookmark bookmark) implements Command {}
 
     /** A call that was refused before the log. It is logged all the same, so that no other copy of it is applied. */
     record Refuse(Call call, Problem problem, String message) implements Awaited {
@@ -122,8 +130,14 @@ public sealed interface Command {
             }
             case Announce(Call call) -> write(out.u8(20), call);
             case Schedule(long fence, long afterNs) -> out.u8(21).varint(fence).varint(afterNs);
-            case Renew(long fence, Floor leaver) ->
-                out.u8(71).varint(fence).varint(leaver.grant()).text(leaver.speaker());
+            case Renew(long fence, Floor leaver, long removedAtMs) ->
+                out.u8(72)
+                        .varint(fence)
+                        .varint(leaver.grant())
+                        .text(leaver.speaker())
+                        .varint(removedAtMs);
+            case File(Lane lane, FiledBookmark bookmark) ->
+                FiledBookmark.write(out.u8(73).choice(lane), bookmark);
             case Found(long atMs) -> out.u8(80).varint(atMs);
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
@@ -172,7 +186,9 @@ public sealed interface Command {
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
-            case 71 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false));
+            case 71 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), 0);
+            case 72 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), in.varint());
+            case 73 -> new File(in.choice(Lane.values()), FiledBookmark.read(in));
             default -> throw new MalformedException("unknown registry command");
         };
     }

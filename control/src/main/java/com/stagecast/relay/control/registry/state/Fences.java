@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +25,10 @@ public final class Fences {
     private final Map<Long, Fence> byVersion = new LinkedHashMap<>();
     private final Map<String, List<Fence>> byRoom = new HashMap<>();
 
-    /** No snapshot has these, so only a member that applied a notice can give it again. */
-    private final Map<Long, Leaver> leavers = new HashMap<>();
+    /** Older snapshots lack these two, so what a command does never depends on them. */
+    private final Map<Long, Leaver> leavers = new TreeMap<>();
+
+    private final Map<Long, Long> waitsNs = new TreeMap<>();
 
     /** Whom a notice ends, and the fence that they were themselves waiting for, if any. */
     private record Leaver(Floor floor, long behind) {}
@@ -58,6 +62,21 @@ public final class Fences {
     public @Nullable Floor leaverOf(Fence notice) {
         Leaver leaver = leavers.get(notice.version());
         return leaver == null || at(leaver.behind()) != null ? null : leaver.floor();
+    }
+
+    /** How long after it was committed a notice's schedule is over, or 0 if it has none. */
+    public long waitNs(Fence notice) {
+        return waitsNs.getOrDefault(notice.version(), 0L);
+    }
+
+    void setWait(long notice, long afterNs) {
+        waitsNs.put(notice, afterNs);
+    }
+
+    /** One who is removed while under notice talks on no more. */
+    void onRemoved(Room room, String participant) {
+        leavers.computeIfPresent(
+                room.notice().fence(), (_, leaver) -> leaver.floor().speaker().equals(participant) ? null : leaver);
     }
 
     void setLeaver(long notice, Room before) {
@@ -94,6 +113,7 @@ public final class Fences {
     private void remove(Fence fence) {
         byVersion.remove(fence.version());
         leavers.remove(fence.version());
+        waitsNs.remove(fence.version());
         byRoom.computeIfPresent(fence.room(), (_, fences) -> {
             fences.remove(fence);
             return fences.isEmpty() ? null : fences;
@@ -115,7 +135,31 @@ public final class Fences {
     void restore(Reader in) {
         byVersion.clear();
         byRoom.clear();
-        leavers.clear();
         in.list(Fence::read).forEach(this::add);
+    }
+
+    Snapshot snapshotOfNotices() {
+        return Snapshot.inTurn(List.of(
+                Snapshot.ofList(new TreeMap<>(leavers).entrySet(), (out, each) -> {
+                    Floor floor = each.getValue().floor();
+                    out.varint(each.getKey()).varint(floor.grant()).text(floor.speaker());
+                    out.varint(each.getValue().behind());
+                }),
+                Snapshot.ofList(
+                        new TreeMap<>(waitsNs).entrySet(),
+                        (out, each) -> out.varint(each.getKey()).varint(each.getValue()))));
+    }
+
+    void restoreNotices(Reader in) {
+        leavers.clear();
+        waitsNs.clear();
+        if (in.remaining() > 0) {
+            for (int left = in.count(); left > 0; left--) {
+                leavers.put(in.varint(), new Leaver(new Floor(in.varint(), in.text(), false), in.varint()));
+            }
+            for (int left = in.count(); left > 0; left--) {
+                waitsNs.put(in.varint(), in.varint());
+            }
+        }
     }
 }

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What every member of the registry holds alike: the catalog, and the records that only the registry needs. */
 public final class RegistryState implements ReplicatedState {
@@ -42,6 +44,7 @@ public final class RegistryState implements ReplicatedState {
     private final Webhooks webhooks = new Webhooks();
     private final Placement placement;
     private final ConnectedSpeakers speakers;
+    private final FiledBookmarks bookmarks;
     private final RoomRules rooms;
     private final SlotRules slots;
     private final ClusterRules cluster;
@@ -78,6 +81,7 @@ public final class RegistryState implements ReplicatedState {
         this.observer = observer;
         placement = new Placement(catalog);
         speakers = new ConnectedSpeakers(catalog, events);
+        bookmarks = new FiledBookmarks(catalog);
         rooms = new RoomRules(catalog, feed, fences, placement, events);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
@@ -107,6 +111,10 @@ public final class RegistryState implements ReplicatedState {
         return speakers;
     }
 
+    public FiledBookmarks bookmarks() {
+        return bookmarks;
+    }
+
     public Webhooks webhooks() {
         return webhooks;
     }
@@ -124,6 +132,14 @@ public final class RegistryState implements ReplicatedState {
     /** A catalog version that has every write so far that {@linkplain Write#withdraws withdraws} nodes. */
     public long lastWithdrawal() {
         return lastWithdrawal;
+    }
+
+    /** The command that gives a notice again, or null while that would be unsafe. */
+    public Command.@Nullable Renew renewalOf(Fence notice) {
+        Floor leaver = fences.leaverOf(notice);
+        return leaver == null
+                ? null
+                : new Command.Renew(notice.version(), leaver, rooms.removedAtMs(notice.roomId(), leaver.speaker()));
     }
 
     /** Whether the room may have been given other cells after this version. */
@@ -210,7 +226,9 @@ public final class RegistryState implements ReplicatedState {
                 events.snapshotOfGaps(),
                 Snapshot.of(webhooks.snapshotOfPages()),
                 events.snapshotOfOrigin(),
-                recentWrites.spent.snapshot()));
+                recentWrites.spent.snapshot(),
+                bookmarks.snapshot(),
+                fences.snapshotOfNotices()));
     }
 
     @Override
@@ -230,6 +248,8 @@ public final class RegistryState implements ReplicatedState {
             webhooks.restorePages(in);
             events.restoreOrigin(in);
             recentWrites.spent.restore(in);
+            bookmarks.restore(in);
+            fences.restoreNotices(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -248,7 +268,8 @@ public final class RegistryState implements ReplicatedState {
             case Command.Announce(Command.Call call) -> answer(call, command);
             case Command.Dismiss(Command.Call call) -> answer(call, command);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
-            case Command.Renew(long fence, Floor leaver) -> rooms.renew(fence, leaver);
+            case Command.Renew(long fence, Floor leaver, long removedAtMs) -> rooms.renew(fence, leaver, removedAtMs);
+            case Command.File(Lane lane, FiledBookmark bookmark) -> bookmarks.file(lane, bookmark);
             case Command.Found(long atMs) -> {
                 if (catalog.version() == 0) {
                     events.startAfter(events.lastGap() > 0 ? events.lastGap() : atMs * 1000);
@@ -302,7 +323,7 @@ public final class RegistryState implements ReplicatedState {
         try {
             return switch (call.write()) {
                 case Write.CreateRoom w -> new Result.RoomIs(rooms.create(w, atMs));
-                case Write.EndRoom w -> new Result.RoomIs(speakers.onEnded(rooms.end(w, atMs)));
+                case Write.EndRoom w -> new Result.RoomIs(bookmarks.onEnded(speakers.onEnded(rooms.end(w, atMs))));
                 case Write.AssignCells w -> new Result.RoomIs(rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
                     new Result.RoomIs(rooms.setFloor(

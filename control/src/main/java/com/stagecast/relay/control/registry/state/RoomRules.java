@@ -122,7 +122,7 @@ public final class RoomRules {
                     Problem.LIMIT_REACHED,
                     MAX_REMOVED_PARTICIPANTS + " participants are removed from open rooms already");
         }
-        feed.publish(new RemovedParticipant(
+        publish(new RemovedParticipant(
                 room.id(), participant, earlier == null ? atMs : Math.max(atMs, earlier.atMs())));
         announce(Event.Type.PARTICIPANT_REMOVED, room, participant, atMs);
         return room.floor().speaker().equals(participant) ? grant(room, "", true, atMs) : room;
@@ -144,6 +144,7 @@ public final class RoomRules {
             return;
         }
         if (afterNs > 0) {
+            fences.setWait(version, afterNs);
             feed.publish(room.with(new Notice(version, afterNs)));
         } else {
             fences.pass(fence);
@@ -152,18 +153,32 @@ public final class RoomRules {
     }
 
     /** Takes a notice back and gives it again, which voids every promise that was made for it. */
-    void renew(long version, Floor leaver) {
+    void renew(long version, Floor leaver, long removedAtMs) {
         Room room = underOpenNotice(version);
-        if (room != null && catalog.removedParticipant(room.id(), leaver.speaker()) == null) {
+        if (room != null && removedAtMs(room.id(), leaver.speaker()) == removedAtMs) {
             Room before = room.with(leaver);
             feed.publish(before);
             feed.publish(room.with(newNotice(before)));
         }
     }
 
+    /** 0 for one who never was removed. */
+    long removedAtMs(long room, String participant) {
+        RemovedParticipant removed = catalog.removedParticipant(room, participant);
+        return removed == null ? 0 : removed.atMs();
+    }
+
     void reinstate(RemovedParticipant removed) {
         if (catalog.lacks(removed) && catalog.removedParticipantCount() < MAX_REMOVED_PARTICIPANTS) {
-            feed.publish(removed);
+            publish(removed);
+        }
+    }
+
+    private void publish(RemovedParticipant removed) {
+        feed.publish(removed);
+        Room room = catalog.room(removed.room());
+        if (room != null) {
+            fences.onRemoved(room, removed.participant());
         }
     }
 

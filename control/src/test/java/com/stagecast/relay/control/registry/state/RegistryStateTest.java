@@ -19,6 +19,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Address;
@@ -63,7 +64,7 @@ class RegistryStateTest {
     void takesNoPromiseForANoticeThatWasGivenAgain() {
         Fence notice = giveNotice();
 
-        apply(new Command.Renew(notice.version(), state.fences().leaverOf(notice)));
+        apply(state.renewalOf(notice));
         apply(new Command.Schedule(notice.version(), 0), new Command.Schedule(notice.version(), 1));
 
         Room room = state.catalog().room("final");
@@ -74,7 +75,7 @@ class RegistryStateTest {
     @Test
     void givesNoNoticeAgainThatWasScheduledOrWhoseHolderWasRemovedMeanwhile() {
         Fence notice = giveNotice();
-        Command renewal = new Command.Renew(notice.version(), state.fences().leaverOf(notice));
+        Command renewal = state.renewalOf(notice);
         List<Command> overtakers =
                 List.of(new Command.Schedule(notice.version(), 1), call(new Write.RemoveParticipant("final", "ann")));
 
@@ -86,6 +87,36 @@ class RegistryStateTest {
 
             assertThat(state.catalog().room("final").notice().fence()).isEqualTo(notice.version());
         }
+    }
+
+    @Test
+    void canGiveANoticeAgainAndWaitOutAnEarlierOneAfterASnapshot() throws IOException {
+        Fence first = giveNotice();
+        apply(new Command.Schedule(first.version(), 7));
+        apply(Command.forLog(call(new Write.GrantFloor("final", "cat"))));
+        Fence second = state.fences().at(state.catalog().version());
+
+        state = restored(bytesOf(state.snapshot()));
+
+        assertThat(state.fences().waitNs(first)).isEqualTo(7);
+        assertThat(state.renewalOf(second)).isNull();
+        apply(new Command.Pass(first.version()));
+        assertThat(state.renewalOf(second).leaver().speaker()).isEqualTo("bob");
+    }
+
+    @Test
+    void keepsEachLanesNewestBookmarkAcrossASnapshotUntilTheRoomEnds() throws IOException {
+        long room = giveNotice().roomId();
+        FiledBookmark newest = new FiledBookmark(room, 2, 5, -1, 3);
+        apply(new Command.File(Lane.B, newest), new Command.File(Lane.B, new FiledBookmark(room, 1, 9, 1, 8)));
+
+        state = restored(bytesOf(state.snapshot()));
+
+        assertThat(state.bookmarks().of(Lane.B, room)).isEqualTo(newest);
+        assertThat(state.bookmarks().of(Lane.A, room)).isEqualTo(FiledBookmark.none(room));
+        write(new Write.EndRoom("final"));
+        apply(new Command.File(Lane.B, newest));
+        assertThat(state.bookmarks().of(Lane.B, room)).isEqualTo(FiledBookmark.none(room));
     }
 
     @Test
@@ -368,7 +399,7 @@ class RegistryStateTest {
 
         assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
         // The lists that have been appended since are empty here.
-        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 5);
+        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 9);
         assertThat(bytesOf(state.snapshot())).isEqualTo(grown);
         assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
         assertThat(restored(fixture("snapshot-1.bin"))
