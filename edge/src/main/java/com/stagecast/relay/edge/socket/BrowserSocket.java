@@ -10,6 +10,7 @@ import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -90,6 +91,18 @@ final class BrowserSocket extends SocketHandler implements Client {
             });
         } else {
             counters.dropped("malformed").increment();
+        }
+    }
+
+    @Override
+    void onPong(ByteBuf payload) {
+        if (payload.readableBytes() == Long.BYTES) {
+            long roundTripNs = sockets.env.nowNs() - payload.readLong();
+            sockets.env.post(() -> {
+                if (session instanceof SocketListener listener) {
+                    listener.onRoundTrip(roundTripNs);
+                }
+            });
         }
     }
 

@@ -1,9 +1,11 @@
 package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.protocol.env.Counters;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.function.Consumer;
 
@@ -33,6 +35,8 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     abstract void onMessage(WebSocketFrame message);
 
+    void onPong(ByteBuf payload) {}
+
     /** Its errands are run on the voice server's thread. */
     void onSecond(Consumer<Runnable> errands) {}
 
@@ -45,9 +49,12 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     @Override
     protected final void channelRead0(ChannelHandlerContext context, WebSocketFrame message) {
-        silentSeconds = 0;
+        boolean isPong = message instanceof PongWebSocketFrame;
+        silentSeconds = isPong ? silentSeconds : 0; // a browser answers pings for a page that is frozen
         if (++messages > MAX_MESSAGES_PER_SECOND) {
             counters.dropped("socket_too_fast").increment();
+        } else if (isPong) {
+            onPong(message.content());
         } else {
             onMessage(message);
         }

@@ -6,7 +6,9 @@ import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,12 +65,26 @@ final class SocketListener implements LocalListeners.Events, Session {
         if (place != null) {
             place.section().setFed(sockets.voice.local().isFeedAlive(place.crowd().room));
         }
+        soundOut();
         Node other = handle().otherStandby(standby == null ? "" : standby.name());
         if (other != null) {
             standby = other;
             nameStandby();
         } else if (handle().shouldMove()) {
             Backlog.offer(channel, BrowserSocket.text(BrowserSocket.message("yield")));
+        }
+    }
+
+    void onRoundTrip(long roundTripNs) {
+        handle().setStrained(roundTripNs > LocalListeners.STRAINED_ROUND_TRIP_NS);
+    }
+
+    /** TCP hides a full network, so while others report one, a ping finds out whether this listener shares it. */
+    private void soundOut() {
+        if (!seated || !sockets.voice.threadPace().isCongested()) {
+            handle().setStrained(false);
+        } else if (!Backlog.offer(channel, new PingWebSocketFrame(Unpooled.copyLong(sockets.env.nowNs())))) {
+            handle().setStrained(true);
         }
     }
 

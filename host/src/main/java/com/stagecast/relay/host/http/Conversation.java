@@ -205,6 +205,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
         WebSocketServerProtocolConfig config = WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath("/")
                 .checkStartsWith(true)
+                .dropPongFrames(false)
                 .maxFramePayloadLength(HttpServer.MAX_MESSAGE_BYTES)
                 .build();
         ChannelPipeline pipeline = context.pipeline();

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * way. Every call and callback is on the voice server's thread, and no callback comes before its call has returned.
  */
 public final class LocalListeners {
+    /** Over a longer round trip hardly a frame looks young enough to be played. */
+    public static final long STRAINED_ROUND_TRIP_NS = 300 * Timing.MS;
+
     private final Env env;
     private final Admission admission;
     private final Seats seats;
@@ -50,6 +54,9 @@ public final class LocalListeners {
 
         /** The client has shown that it got the answer to its join. Only then are the participant's other sessions ended. */
         default void takeUp() {}
+
+        /** Whether its audio comes too late to be played, or much of it is lost. Then it bears out a {@link Panel}. */
+        default void setStrained(boolean strained) {}
 
         /** Has a new receipt signed, if this is a seat and its listener sits. */
         default void renew(Consumer<byte[]> done) {}
@@ -172,6 +179,13 @@ public final class LocalListeners {
         public void takeUp() {
             if (seat != null) {
                 seats.takeUp(seat);
+            }
+        }
+
+        @Override
+        public void setStrained(boolean strained) {
+            if (seat != null) {
+                seats.setStrained(seat, strained);
             }
         }
 

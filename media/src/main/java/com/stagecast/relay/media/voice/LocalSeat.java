@@ -10,6 +10,9 @@ final class LocalSeat extends Seat {
     private final LocalListeners.Events events;
     private boolean leaving;
 
+    /** Whether its edge has found that audio reaches it late or not at all. */
+    boolean strained;
+
     LocalSeat(Seats seats, Pass pass, LocalListeners.Events events) {
         super(seats, pass);
         this.seats = seats;

@@ -14,7 +14,7 @@ import com.stagecast.relay.protocol.wire.Timing;
  * <p>Its signal is how long audio waits, in this server or in the network that its listeners share. The step rises with
  * the wait and falls when the load would fit a step lower. Admission and the patience that the server asks for follow.
  *
- * <p>Only native listeners report the network's queue. Where they are too few to speak for all, what is shed for it is
+ * <p>Only native listeners report the network's queue. Unless enough of the others bear them out, what is shed for it is
  * <i>confined</i> to them: an edge's listeners keep every frame, and newcomers are let in.
  */
 public final class Pace {

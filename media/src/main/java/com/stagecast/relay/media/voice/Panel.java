@@ -109,7 +109,7 @@ final class Panel {
         return sharedNs(1, 1);
     }
 
-    /** The same for all who are seated, of whom only so many can report. The others are not known to wait. */
+    /** The same for all who are seated, of whom only so many report or are known to fare as badly. */
     long sharedNs(int reporters, int seated) {
         count();
         if (byMember.length < QUORUM || reporters == 0) {

@@ -180,7 +180,7 @@ final class RemoteListeners implements Guests {
         backlogUntilNs = nowNs - steppedNs > STALL_NS ? nowNs + BACKLOG_NS : backlogUntilNs;
         lateNs = nowNs - onTimeNs(nowNs);
         steppedNs = nowNs;
-        pace.onQueueOfAll(panel.sharedNs(seats.reporters(), seats.count(Seat.State.SEATED)));
+        pace.onQueueOfAll(panel.sharedNs(seats.reporters() + seats.strained(), seats.count(Seat.State.SEATED)));
         while (!farewells.isEmpty() && farewells.get(farewells.firstLongKey()).untilNs <= nowNs) {
             farewells.removeFirst();
         }

@@ -44,6 +44,7 @@ final class Seats {
     private final int[] counts = new int[Seat.State.CLOSED.ordinal()];
     private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
     private int reporters;
+    private int strained;
     private int leftInRound;
     private int stepsLeft;
     private int roundsToCheckRemovals;
@@ -67,6 +68,18 @@ final class Seats {
     /** How many of the seated can tell the {@link Panel} of their queue. An edge's listeners cannot. */
     int reporters() {
         return reporters;
+    }
+
+    /** How many of an edge's seated listeners are known to get their audio late or not at all. */
+    int strained() {
+        return strained;
+    }
+
+    void setStrained(LocalSeat seat, boolean isStrained) {
+        if (seat.state() == Seat.State.SEATED) {
+            strained += Boolean.compare(isStrained, seat.strained) * weight(seat);
+        }
+        seat.strained = isStrained;
     }
 
     Standbys standbys() {
@@ -282,6 +295,7 @@ final class Seats {
 
     private void add(Seat seat, Seat.State state, int change) {
         reporters += state == Seat.State.SEATED && seat instanceof RemoteSeat ? change : 0;
+        strained += state == Seat.State.SEATED && seat instanceof LocalSeat local && local.strained ? change : 0;
         counts[state.ordinal()] += change;
         byState[state.ordinal()].add(change);
     }

@@ -30,6 +30,11 @@ public final class ThreadPace {
         return pace.isBusyForEdges();
     }
 
+    /** Whether native listeners report a full network, so that it matters how the edge's own fare. */
+    public boolean isCongested() {
+        return pace.isCongested();
+    }
+
     /** A thread had audio to send for this share of the last moments, and some of it waited this long. */
     public void onReport(double share, long waitedNs) {
         pace.onWait(waitedNs);

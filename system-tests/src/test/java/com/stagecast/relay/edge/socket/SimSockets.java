@@ -10,7 +10,10 @@ import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
@@ -22,24 +25,24 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Listeners' WebSockets to a simulated cluster, in its virtual time. A server's URL is its name. */
-final class SimSockets {
+public final class SimSockets {
     private static final long STEP_NS = 10 * Timing.MS;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final SimCluster cluster;
     private final Map<VoiceServer, SocketListeners> edges = new HashMap<>();
 
-    interface Events {
+    public interface Events {
         void onText(Line from, JsonNode message);
 
         void onAudio(long sequence);
     }
 
-    SimSockets(SimCluster cluster) {
+    public SimSockets(SimCluster cluster) {
         this.cluster = cluster;
     }
 
-    Line listen(String server, String token, Events events) {
+    public Line listen(String server, String token, Events events) {
         SocketListeners edge = edgeOf(cluster.node(server));
         return new Line(server, new BrowserSocket(edge.sockets, edge::seat), token, events);
     }
@@ -58,8 +61,11 @@ final class SimSockets {
     }
 
     /** It answers each status, as a client must. It ends with the message "closed". */
-    final class Line {
+    public final class Line {
         final String server;
+
+        /** Only its pongs take this long. */
+        public long roundTripNs;
 
         private final EmbeddedChannel channel = new EmbeddedChannel(new WebSocket13FrameEncoder(false));
         private final EmbeddedChannel decoder = new EmbeddedChannel(new WebSocket13FrameDecoder(false, false, 8192));
@@ -78,8 +84,12 @@ final class SimSockets {
         }
 
         void say(String text) {
+            receive(new TextWebSocketFrame(text));
+        }
+
+        private void receive(WebSocketFrame frame) {
             if (channel.isOpen() && !silent) {
-                channel.writeInbound(new TextWebSocketFrame(text));
+                channel.writeInbound(frame);
             }
         }
 
@@ -111,7 +121,11 @@ final class SimSockets {
         }
 
         private void read(WebSocketFrame frame) {
-            if (!(frame instanceof TextWebSocketFrame)) {
+            if (frame instanceof PingWebSocketFrame) {
+                PongWebSocketFrame pong = new PongWebSocketFrame(Unpooled.copiedBuffer(frame.content()));
+                cluster.world().after(roundTripNs, () -> receive(pong));
+                return;
+            } else if (!(frame instanceof TextWebSocketFrame)) {
                 events.onAudio(frame.content().getLong(frame.content().readerIndex() + Long.BYTES));
                 return;
             }
