@@ -166,7 +166,8 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     @Override
     public void onKeys(SrtpKeys keys) {
         srtp = new Srtp(keys.receiving());
-        reports = new Reports(env, keys.sending(), keys.receiving(), Reports.Share.EVEN, ice.localFragment());
+        reports = new Reports(
+                env, keys.sending(), keys.receiving(), Reports.Share.first(env.nowNs()), ice.localFragment());
     }
 
     @Override

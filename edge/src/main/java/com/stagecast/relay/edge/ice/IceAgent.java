@@ -6,8 +6,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class IceAgent {
 
     private final Env env;
     private final IceCredentials credentials;
+    private final List<Probe> sought = new ArrayList<>();
     private @Nullable Map<Address, Stun> held;
     private @Nullable Address path;
     private @Nullable Probe trial; // of an address that may become the path
@@ -66,11 +69,26 @@ public final class IceAgent {
         held = new LinkedHashMap<>();
     }
 
+    public boolean isHeld() {
+        return held != null;
+    }
+
     public void release() {
         Map<Address, Stun> checks = held;
         held = null;
         if (checks != null) {
             checks.forEach(this::answer);
+        }
+    }
+
+    /** Asks for the client where it was last known to be, since it does not check a server that it has given up. */
+    public void seek(List<Address> addresses) {
+        sought.clear();
+        for (Address address : path == null ? addresses : List.<Address>of()) {
+            Probe probe = new Probe(address);
+            probe.triesLeft = PROBES_FOR_A_NEW_ADDRESS;
+            probe.send();
+            sought.add(probe);
         }
     }
 
@@ -94,6 +112,11 @@ public final class IceAgent {
      * it has nothing to do, unless a message comes.
      */
     public long tend(long askAfterNs) {
+        for (Probe probe : sought) {
+            if (probe.triesLeft > 0) {
+                probe.sendIfDue();
+            }
+        }
         if (trial != null && trial.triesLeft > 0) {
             trial.sendIfDue();
         }
@@ -135,9 +158,11 @@ public final class IceAgent {
     }
 
     private void onResponse(Address from, Stun response) {
-        if (trial != null && trial.isAnsweredBy(from, response)) {
+        if ((trial != null && trial.isAnsweredBy(from, response))
+                || sought.stream().anyMatch(probe -> probe.isAnsweredBy(from, response))) {
             path = from;
             trial = null;
+            sought.clear();
         } else if (consent == null || !consent.isAnsweredBy(from, response)) {
             return;
         }

@@ -47,7 +47,7 @@ public final class Whip implements Connection.Events {
     @Override
     public void onKeys(SrtpKeys keys) {
         srtp = new Srtp(keys.receiving());
-        reports = connection.reports(keys, Reports.Share.EVEN);
+        reports = connection.reports(keys, Reports.Share.first(source.nowNs()));
     }
 
     /** A browser's encoder adds error correction by the loss that it is told of. */

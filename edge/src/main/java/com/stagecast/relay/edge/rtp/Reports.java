@@ -10,10 +10,13 @@ import java.util.List;
 /**
  * Both directions of a session's SRTCP, and when the next report is due.
  *
- * <p>Two servers may hold its keys, and the index is the nonce. So one has the even indexes and the other the odd. Both
- * count two a second, which keeps them within a player's replay window of each other with no message between them.
+ * <p>Two servers may hold its keys, and the index is the nonce. So each has its own share of the indexes. Both
+ * count by the second, which keeps them within a player's replay window of each other with no message between them.
  */
 public final class Reports {
+    /** How many servers may hold a session's keys in its life. One that has restarted counts anew. */
+    public static final int SHARES = 14;
+
     /** The least that RFC 3550 recommends. Each interval is drawn from half to one and a half of it. */
     private static final long INTERVAL_NS = 5 * Timing.SECOND;
 
@@ -26,10 +29,17 @@ public final class Reports {
     private long index;
     private long dueNs;
 
-    /** Which indexes a server may seal. */
-    public enum Share {
-        EVEN,
-        ODD
+    /**
+     * Which indexes a server may seal.
+     *
+     * @param number below {@link #SHARES}
+     * @param sinceNs when the session's keys were agreed, on this server's clock
+     */
+    public record Share(int number, long sinceNs) {
+        /** That of whoever has just shaken hands. */
+        public static Share first(long nowNs) {
+            return new Share(0, nowNs);
+        }
     }
 
     public Reports(Env env, SrtpKey sending, SrtpKey receiving, Share share, String cname) {
@@ -37,9 +47,9 @@ public final class Reports {
         this.cname = cname;
         sealer = Srtp.forReports(sending);
         opener = Srtp.forReports(receiving);
-        index = share == Share.EVEN ? 0 : 1;
-        startNs = env.nowNs();
-        dueNs = startNs + intervalNs() / 2;
+        index = share.number();
+        startNs = share.sinceNs();
+        dueNs = env.nowNs() + intervalNs() / 2;
     }
 
     public boolean isDue() {
@@ -53,7 +63,7 @@ public final class Reports {
     public Writer seal(Rtcp report, boolean isLast) {
         env.counters().get("rtcp_reports_total:sent").increment();
         dueNs = env.nowNs() + intervalNs();
-        index = Math.max(index + 2, (env.nowNs() - startNs) / Timing.SECOND * 2 + index % 2);
+        index = Math.max(index + SHARES, (env.nowNs() - startNs) / Timing.SECOND * SHARES + index % SHARES);
         return sealer.sealReport(report.toPacket(cname, isLast), (int) index);
     }
 

@@ -31,8 +31,8 @@ public final class Connection {
     private final Env env;
     private final WebRtcPort port;
     private final IceAgent ice;
-    private final Events events;
     private final long openedNs;
+    private Events events;
     private @Nullable Handshake handshake;
     private Patience patience = IN_USE;
     private boolean secured;
@@ -43,6 +43,9 @@ public final class Connection {
     public interface Events {
         /** The client has reached this server. */
         default void onCheck() {}
+
+        /** The client has proved a new address. */
+        default void onPath() {}
 
         default void onKeys(SrtpKeys keys) {}
 
@@ -70,6 +73,17 @@ public final class Connection {
 
     public IceAgent ice() {
         return ice;
+    }
+
+    /** The address that the client has proved, if any. */
+    public List<Address> paths() {
+        Address path = ice.path();
+        return path == null ? List.of() : List.of(path);
+    }
+
+    public void handTo(Events next) {
+        events = next;
+        restUntilNs = 0;
     }
 
     /** Says that the keys came from the server that shook hands, and whether audio goes from here for now. */
@@ -118,6 +132,10 @@ public final class Connection {
         if (handshake != null && handshake.asClient) {
             handshake.startWith(from);
         }
+    }
+
+    void onPath() {
+        events.onPath();
     }
 
     void onDtls(Address from, byte[] datagram) {

@@ -113,11 +113,14 @@ public final class WebRtcPort implements Machine {
             return;
         }
         connection.ice().earn(bytes);
+        boolean wasPath = from.equals(connection.ice().path());
         if (!connection.ice().onStun(from, message)) {
             env.counters().dropped("forged_or_replayed").increment();
         } else if (message.isRequest()) {
             learn(from, connection);
             connection.onCheck(from);
+        } else if (!wasPath && from.equals(connection.ice().path())) {
+            connection.onPath();
         }
     }
 

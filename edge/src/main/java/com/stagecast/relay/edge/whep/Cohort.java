@@ -22,12 +22,12 @@ final class Cohort {
 
     final long id;
     final long room;
+    final Terms terms;
     final Numbering numbering;
     final Set<Track> tracks = new LinkedHashSet<>();
 
     private final Env env;
     private final SendQueue queue;
-    private final Runnable onSent;
     private final Packer packer;
     private final Queue<List<Frame>> waiting = new ArrayDeque<>();
     private final List<Packet> packets = new ArrayList<>();
@@ -36,6 +36,7 @@ final class Cohort {
     private final Counter datagrams;
     private final Counter tooOld;
     private final Counter noPath;
+    private Runnable onSent = () -> {};
     private Timeline timeline = Timeline.EMPTY;
     private int framesPerPacket = 1;
 
@@ -62,9 +63,9 @@ final class Cohort {
         }
     }
 
-    Cohort(Env env, SendQueue queue, Terms terms, Numbering numbering, Runnable onSent) {
+    Cohort(Env env, SendQueue queue, Terms terms, Numbering numbering) {
         this.queue = queue;
-        this.onSent = onSent;
+        this.terms = terms;
         this.env = env;
         id = terms.id();
         room = terms.room();
@@ -74,6 +75,10 @@ final class Cohort {
         datagrams = env.counters().get("whep_packets_total");
         tooOld = env.counters().dropped("whep_too_old");
         noPath = env.counters().dropped("whep_no_path");
+    }
+
+    void whenSent(Runnable task) {
+        onSent = task;
     }
 
     void offer(Frame frame, int newFramesPerPacket) {

@@ -11,19 +11,21 @@ import java.util.OptionalInt;
  *
  * @param redType the payload type of redundant audio, if the player takes that
  * @param base a player takes its first packet to have a rollover count of 0, so its indexes count from here
+ * @param sinceNs when the keys were agreed
  */
-record Format(SrtpKeys keys, int payloadType, OptionalInt redType, long base) {
-    void write(Writer out) {
+record Format(SrtpKeys keys, int payloadType, OptionalInt redType, long base, long sinceNs) {
+    void write(Writer out, long nowNs) {
         keys.sending().write(out);
         keys.receiving().write(out);
-        out.u8(payloadType).varint(base).bool(redType.isPresent());
+        out.u8(payloadType).varint(base).varint(nowNs - sinceNs).bool(redType.isPresent());
         redType.ifPresent(out::u8);
     }
 
-    static Format read(Reader in) {
+    static Format read(Reader in, long nowNs) {
         SrtpKeys keys = new SrtpKeys(SrtpKey.read(in), SrtpKey.read(in));
         int payloadType = in.u8();
         long base = in.varint();
-        return new Format(keys, payloadType, in.bool() ? OptionalInt.of(in.u8()) : OptionalInt.empty(), base);
+        long sinceNs = nowNs - in.varint();
+        return new Format(keys, payloadType, in.bool() ? OptionalInt.of(in.u8()) : OptionalInt.empty(), base, sinceNs);
     }
 }

@@ -5,11 +5,11 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** What the owner of some players and their standby tell each other. Each starts with the id of a player or a cohort. */
 enum Message {
-    /** Owner: a player will check with you. Its cohort, room, longest packet and ICE credentials follow. */
+    /** Owner: a player will check with you. Its cohort, room, longest packet and ICE credentials follow, and the addresses at which to seek one that is playing already. */
     EXPECT,
-    /** Standby: the player has checked with me. The standby's claim on the cohort follows. */
+    /** Standby: the player has reached me. My claim on the cohort follows, and the player's address once that is proved. */
     SEEN,
-    /** Owner: the claim, the cohort's mark, and all that it takes to send to the player and to resume its seat. */
+    /** Owner: the claim, both servers' shares, the cohort's mark, and all that it takes to send to the player and to resume its seat. */
     KEYS,
     /** Owner: the player has gone. */
     ENDED,
@@ -17,10 +17,17 @@ enum Message {
     RECEIVED,
     /** Owner: the ids and marks of the cohorts that have moved follow; its own id is 0. */
     MARKS,
-    /** Standby: my claim, the indexes that I lend, whether I have taken the cohort for good, and my own mark. */
+    /** Standby: my claim, the indexes that I lend, and my own mark. */
     REPORT,
     /** Standby: the player has stopped answering me, and I have forgotten it. */
-    DROPPED;
+    DROPPED,
+    /** The former standby, under the claim that follows: I own the cohort now. */
+    TAKEN,
+    /** Standby: the player has sent me this receiver report, which is for whoever sends the audio. */
+    PASSED_ON;
+
+    /** Far more than a report on one stream takes. */
+    static final int LONGEST_REPORT_BYTES = 512;
 
     Writer about(long id) {
         return new Writer().choice(Topic.WEBRTC).choice(this).u64(id);

@@ -1,46 +1,64 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Cohort} on the server that its players called. */
+/**
+ * A {@link Cohort} on the server that seats its players: the one that they called, or the standby that took them over. A
+ * player knows no other servers than those two, so whichever has it enlists the other again whenever that is back.
+ */
 final class OwnedCohort {
     final Cohort stream;
-    final Cohort.Terms terms;
     final Playback.Placed placed;
-    final @Nullable Node standby;
     final Set<Player> players = new LinkedHashSet<>();
+
+    /** Null too once it has taken the cohort, and left this server only the players that it could not reach. */
+    @Nullable
+    Node standby;
 
     private final Env env;
     private final VoiceServer voice;
     private final SendQueue queue;
     private final Marks marks;
     private final LocalListeners.Handle watch;
+    private @Nullable Long takenUnder;
     private @Nullable Long claim;
+    private @Nullable Link link;
+    private int linkSessions;
     private boolean standbyForgot;
+    private boolean outOfShares;
     private long ageNs;
 
-    OwnedCohort(Env env, VoiceServer voice, SendQueue queue, Marks marks, Playback.Placed placed, long id) {
+    OwnedCohort(
+            Env env,
+            VoiceServer voice,
+            SendQueue queue,
+            Marks marks,
+            Playback.Placed placed,
+            Cohort stream,
+            @Nullable Node standby) {
         this.env = env;
         this.voice = voice;
         this.queue = queue;
-        this.marks = marks;
         this.placed = placed;
-        long room = placed.room();
-        standby = placed.standby() == null ? null : placed.standby().server();
-        Numbering numbering = standby == null ? Numbering.unshared() : Numbering.ofOwner();
-        terms = new Cohort.Terms(id, room, placed.longestUs());
-        stream = new Cohort(env, queue, terms, numbering, () -> marks.moved(this));
-        watch = voice.local().watch(room, this::onFrame);
+        this.stream = stream;
+        this.standby = standby;
+        this.marks = marks;
+        stream.whenSent(() -> marks.moved(this));
+        watch = voice.local().watch(stream.room, this::onFrame);
+        hasNewSession();
     }
 
     void remove(Player player) {
@@ -48,45 +66,87 @@ final class OwnedCohort {
         if (placed.standby() != null) {
             placed.standby().release();
         }
+        if (players.stream().noneMatch(Player::hasSharedKeys)) {
+            stream.numbering.endSharing();
+        }
     }
 
     boolean hasLiveStandby() {
-        return standby != null && !standbyForgot && voice.peers().isLive(standby.name());
+        return standby != null && !outOfShares && voice.peers().isLive(standby.name());
     }
 
     boolean couldHaveBetterStandby() {
         return voice.standbys().hasBetterThan(placed.standby());
     }
 
+    /** A newcomer is better off in a cohort that has all of its shares left. */
     boolean hasPlace() {
-        return players.size() < Cohort.MOST_PLAYERS && (standby == null || hasLiveStandby());
+        return players.size() < Cohort.MOST_PLAYERS
+                && (placed.standby() == null || (hasLiveStandby() && !standbyForgot));
     }
 
     long ageNs() {
         return ageNs;
     }
 
+    /** Has the standby find the players whose keys it lacks. */
+    void tend() {
+        if (!hasLiveStandby()) {
+            return;
+        }
+        if (hasNewSession()) {
+            players.forEach(Player::doubtStandby);
+        }
+        List<Player> exposed = players.stream().filter(Player::isDueToEnlist).toList();
+        if (link != null && !exposed.isEmpty()) {
+            tellFormerOwner(link);
+            exposed.forEach(Player::enlist);
+        }
+    }
+
     /**
-     * A standby makes a new claim when it has forgotten the cohort, and with it the indexes that it used. It may then
-     * lend nothing more.
+     * A standby makes a new claim when it has forgotten the cohort, and with it the indexes that it used. Returns whether
+     * this claim has a share.
      */
-    void onClaim(long newClaim) {
-        claim = claim == null ? newClaim : claim;
-        standbyForgot |= claim != newClaim;
+    boolean onClaim(long newClaim) {
+        if (!isClaim(newClaim)) {
+            standbyForgot = claim != null;
+            players.forEach(Player::doubtStandby);
+            outOfShares = !stream.numbering.grant();
+            claim = outOfShares ? claim : Long.valueOf(newClaim);
+        }
+        return isClaim(newClaim);
+    }
+
+    boolean isClaim(long shown) {
+        return claim != null && claim == shown;
     }
 
     /** An owner that can serve takes its players back from a standby that has started, by overtaking it. */
     void onReport(Reader in, boolean isDraining) {
-        onClaim(in.u64());
-        long lent = in.varint();
-        boolean takenForGood = in.bool();
-        Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
-        if (takenForGood) {
-            List.copyOf(players).forEach(Player::onLost);
-        } else if (!isDraining && voice.local().isFeedAlive(stream.room)) {
-            stream.numbering.onReport(mark.index(), standbyForgot ? 0 : lent);
+        if (isClaim(in.u64()) && !isDraining && voice.local().isFeedAlive(stream.room)) {
+            long lent = in.varint();
+            Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
+            stream.numbering.onReport(mark.index(), lent);
             stream.follow(mark.timeline());
             marks.moved(this);
+        }
+    }
+
+    void onTaken(long itsClaim) {
+        standby = null;
+        List.copyOf(players).forEach(player -> player.onTaken(itsClaim));
+    }
+
+    /** This server has taken the cohort over, as the standby that had this claim. */
+    void takenUnder(long ownClaim, Link formerOwner) {
+        takenUnder = ownClaim;
+        tellFormerOwner(formerOwner);
+    }
+
+    void tellFormerOwner(Link former) {
+        if (takenUnder != null) {
+            former.send(Message.TAKEN.about(stream.id).u64(takenUnder));
         }
     }
 
@@ -96,6 +156,15 @@ final class OwnedCohort {
 
     void close() {
         watch.close();
+    }
+
+    /** A server that has restarted shows it by that. */
+    private boolean hasNewSession() {
+        Link before = link;
+        int sessionsBefore = linkSessions;
+        link = standby == null ? null : voice.mesh().link(standby.name(), Role.VOICE);
+        linkSessions = link == null ? 0 : link.sessions();
+        return !Objects.equals(link, before) || linkSessions != sessionsBefore;
     }
 
     private void onFrame(Frame frame) {

@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** WHEP on one voice server: the players that called it, and those that it stands by for. */
 public final class Playback {
     private static final int BUSY_RETRY_MS = 1000;
+    private static final long TEND_INTERVAL_NS = 500 * Timing.MS;
 
     final Env env;
     final WebRtcPort port;
@@ -59,7 +61,7 @@ public final class Playback {
         pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
         queue = new SendQueue(env, voice.pace());
         marks = new Marks(voice.mesh());
-        standby = new Standby(env, voice, port, queue, outbox);
+        standby = new Standby(this, self.name(), voice, queue);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
@@ -84,10 +86,64 @@ public final class Playback {
         env.counters().get("whep_players").set(players.size());
         cohort.remove(player);
         if (cohort.players.isEmpty()) {
-            cohort.close();
-            cohorts.remove(cohort.stream.id);
-            byPlace.computeIfPresent(
-                    cohort.placed, (_, alike) -> alike.remove(cohort) && alike.isEmpty() ? null : alike);
+            forget(cohort);
+        }
+    }
+
+    private void forget(OwnedCohort cohort) {
+        cohort.close();
+        cohorts.remove(cohort.stream.id, cohort);
+        byPlace.computeIfPresent(cohort.placed, (_, alike) -> alike.remove(cohort) && alike.isEmpty() ? null : alike);
+    }
+
+    boolean owns(long cohort, long player) {
+        return cohorts.containsKey(cohort) || players.containsKey(player);
+    }
+
+    /** Seats the players that this server has been sending to as their standby, whose former owner is now theirs. */
+    void adopt(StandbyCohort taken) {
+        Cohort stream = taken.stream;
+        Placed placed = new Placed(stream.room, null, stream.terms.longestUs());
+        OwnedCohort cohort = own(placed, stream, voice.mesh().catalog().node(taken.owner.node()));
+        for (Ward ward : List.copyOf(taken.wards)) {
+            Ward.Estate estate = ward.comeOfAge();
+            if (estate != null) {
+                new Adoption(cohort, estate).enter();
+            }
+        }
+        if (cohort.players.isEmpty()) {
+            forget(cohort);
+        } else {
+            cohort.takenUnder(taken.claim, taken.owner);
+        }
+    }
+
+    /** A server has said how far it has got with a cohort for which this one is no standby. */
+    void onStaleMark(Link from, long id) {
+        OwnedCohort cohort = cohorts.get(id);
+        if (cohort != null) {
+            cohort.tellFormerOwner(from);
+        }
+    }
+
+    private void add(Player player, OwnedCohort cohort) {
+        cohort.players.add(player);
+        players.put(player.id(), player);
+        env.counters().get("whep_players").set(players.size());
+    }
+
+    private OwnedCohort own(Placed placed, Cohort stream, @Nullable Node itsStandby) {
+        OwnedCohort cohort = new OwnedCohort(env, voice, queue, marks, placed, stream, itsStandby);
+        cohorts.put(stream.id, cohort);
+        // At a time of its own, so that a server which is back is not asked about every player at once.
+        timers.after(Math.floorMod(stream.id, TEND_INTERVAL_NS), () -> tend(cohort));
+        return cohort;
+    }
+
+    private void tend(OwnedCohort cohort) {
+        if (!cohort.players.isEmpty()) {
+            cohort.tend();
+            timers.after(TEND_INTERVAL_NS, () -> tend(cohort));
         }
     }
 
@@ -102,8 +158,11 @@ public final class Playback {
         // Cohorts get their phases in turn, so that each frame has its share of the packets.
         cohortsMade = (cohortsMade + 1) % Packer.PHASES;
         long id = env.random().nextLong(Long.MAX_VALUE / Packer.PHASES) * Packer.PHASES + cohortsMade;
-        OwnedCohort cohort = new OwnedCohort(env, voice, queue, marks, placed, id);
-        cohorts.put(id, cohort);
+        Cohort stream = new Cohort(env, queue, new Cohort.Terms(id, room, placed.longestUs()), Numbering.ofOwner());
+        OwnedCohort cohort = own(
+                placed,
+                stream,
+                placed.standby() == null ? null : placed.standby().server());
         alike.add(cohort);
         return cohort;
     }
@@ -119,7 +178,7 @@ public final class Playback {
             case SEEN -> {
                 Player player = players.get(id);
                 if (player != null && player.isBackedBy(from.node())) {
-                    player.onSeenByStandby(in.u64());
+                    player.onSeenByStandby(in.u64(), in.list(Reader::address));
                 }
             }
             case RECEIVED -> {
@@ -137,12 +196,52 @@ public final class Playback {
                     player.onDroppedByStandby();
                 }
             }
+            case PASSED_ON -> {
+                Player player = players.get(id);
+                if (player != null && player.isBackedBy(from.node())) {
+                    player.onPacket(new Reader(in.raw(in.remaining())));
+                }
+            }
+            case TAKEN -> {
+                OwnedCohort cohort = cohorts.get(id);
+                long claim = in.u64();
+                if (cohort != null && cohort.isClaim(claim)) {
+                    cohorts.remove(id);
+                    cohort.onTaken(claim);
+                }
+            }
             case REPORT -> {
                 OwnedCohort cohort = cohorts.get(id);
                 if (cohort != null) {
-                    cohort.onReport(in, standby.isDraining(self.name()));
+                    cohort.onReport(in, standby.isDraining());
                 }
             }
+        }
+    }
+
+    private final class Adoption implements LocalListeners.Events {
+        private final OwnedCohort cohort;
+        private final Player player;
+
+        Adoption(OwnedCohort cohort, Ward.Estate estate) {
+            this.cohort = cohort;
+            LocalListeners.Handle seat = voice.local().resume(estate.pass(), this);
+            player = new Player(
+                    Playback.this, cohort, new Player.Admission(seat, cohort.stream.room, "", estate.pass()), estate);
+        }
+
+        void enter() {
+            add(player, cohort);
+        }
+
+        @Override
+        public void onSeated(long room, String participant, byte[] pass) {
+            env.counters().get("whep_adopted_total").increment();
+        }
+
+        @Override
+        public void onEnded(Reason reason, int retryMs) {
+            player.onSeatEnded(reason);
         }
     }
 
@@ -181,9 +280,7 @@ public final class Playback {
             unanswered = null;
             OwnedCohort cohort = cohortFor(admission.room(), offer);
             player = new Player(Playback.this, cohort, admission, offer, client);
-            cohort.players.add(player);
-            players.put(player.id(), player);
-            env.counters().get("whep_players").set(players.size());
+            add(player, cohort);
             player.start(offer, self.address());
         }
 

@@ -2,7 +2,6 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
-import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
@@ -15,9 +14,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A seated WHEP listener, on the server that it called. */
+/** A seated WHEP listener, on the server that it called or on the standby that has taken it over. */
 final class Player implements Session, Connection.Events {
     /**
      * A browser stops checking other paths once one answers. So ours answers only when the standby has been checked
@@ -28,6 +28,9 @@ final class Player implements Session, Connection.Events {
     /** A client that reconnects while it still hears audio needs the old connection until the new one plays. */
     private static final long LINGER_NS = JoinPace.LONGEST_WAIT_NS + 2 * Timing.SECOND;
 
+    /** How often a standby that lacks the keys is asked to look for the player. */
+    static final long ENLIST_AGAIN_NS = 5 * Timing.SECOND;
+
     private final Playback playback;
     private final OwnedCohort cohort;
     private final Admission admission;
@@ -35,7 +38,10 @@ final class Player implements Session, Connection.Events {
     private final Connection connection;
     private final int payloadType;
     private final OptionalInt redType;
-    private @Nullable Keyed keyed;
+    private @Nullable Track track;
+    private List<Address> standbysPath = List.of();
+    private long enlistAtNs;
+    private boolean hasSharedKeys;
     private @Nullable Long standbyClaim;
     private boolean standbyHasKeys;
     private boolean hasChecked;
@@ -44,8 +50,6 @@ final class Player implements Session, Connection.Events {
 
     /** What the voice server gave this listener. The pass resumes the seat on the standby. */
     record Admission(LocalListeners.Handle seat, long room, String participant, byte[] pass) {}
-
-    private record Keyed(Format format, Track track) {}
 
     Player(Playback playback, OwnedCohort cohort, Admission admission, Description offer, Client client) {
         this.playback = playback;
@@ -57,6 +61,21 @@ final class Player implements Session, Connection.Events {
         connection = playback.port.accept(offer, this);
     }
 
+    /** Carries on as the owner of what was a ward. Its client has no other way to this server than WebRTC. */
+    Player(Playback playback, OwnedCohort cohort, Admission admission, Ward.Estate estate) {
+        this.playback = playback;
+        this.cohort = cohort;
+        this.admission = admission;
+        client = Client.NOBODY;
+        connection = estate.connection();
+        track = estate.track();
+        payloadType = track.format.payloadType();
+        redType = track.format.redType();
+        standbysPath = estate.formerPath();
+        hasSharedKeys = true;
+        connection.handTo(this);
+    }
+
     long id() {
         return connection.ice().credentials().id();
     }
@@ -64,21 +83,55 @@ final class Player implements Session, Connection.Events {
     void start(Description offer, Address self) {
         Node standby = cohort.standby;
         if (standby != null) {
-            Writer expect = cohort.terms.write(Message.EXPECT.about(id()));
-            connection.ice().credentials().write(expect);
-            playback.outbox.send(standby.name(), id(), Message.EXPECT, expect);
+            expect(List.of());
             connection.ice().hold();
         }
         List<Address> servers = standby == null ? List.of(self) : List.of(self, standby.address());
         client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
     }
 
-    void onSeenByStandby(long claim) {
-        if (standbyClaim == null) {
+    void onSeenByStandby(long claim, List<Address> itsPath) {
+        standbysPath = itsPath.isEmpty() ? standbysPath : itsPath;
+        connection.ice().release();
+        if (cohort.onClaim(claim) && !standbyHasKeys) {
             standbyClaim = claim;
-            cohort.onClaim(claim);
-            connection.ice().release();
             shareKeys();
+        }
+    }
+
+    boolean hasSharedKeys() {
+        return hasSharedKeys;
+    }
+
+    /** The standby may have forgotten this player. */
+    void doubtStandby() {
+        standbyHasKeys = false;
+        enlistAtNs = 0;
+    }
+
+    /** Not for one that never reached its standby, and so may take no audio from there. */
+    boolean isDueToEnlist() {
+        return hasSharedKeys && !standbyHasKeys && playback.env.nowNs() >= enlistAtNs;
+    }
+
+    /** Behind some NATs the player has another address for each server. */
+    void enlist() {
+        enlistAtNs = playback.env.nowNs() + ENLIST_AGAIN_NS;
+        List<Address> addresses = Stream.concat(standbysPath.stream(), connection.paths().stream())
+                .distinct()
+                .toList();
+        if (!addresses.isEmpty()) {
+            expect(addresses);
+        }
+    }
+
+    /** The standby that had this claim now seats those whose keys it was given. */
+    void onTaken(long claim) {
+        if (track != null && standbyClaim != null && standbyClaim == claim) {
+            onLost();
+        } else {
+            doubtStandby();
+            mustMove = true;
         }
     }
 
@@ -88,6 +141,7 @@ final class Player implements Session, Connection.Events {
 
     void onDroppedByStandby() {
         standbyHasKeys = false;
+        standbyClaim = null;
         mustMove = true;
     }
 
@@ -105,23 +159,23 @@ final class Player implements Session, Connection.Events {
 
     @Override
     public void onKeys(SrtpKeys keys) {
-        Format format = new Format(keys, payloadType, redType, cohort.stream.numbering.passed());
-        keyed = new Keyed(format, new Track(playback.env, connection, format, Reports.Share.EVEN));
-        cohort.stream.tracks.add(keyed.track());
+        Format format = new Format(keys, payloadType, redType, cohort.stream.numbering.passed(), playback.env.nowNs());
+        track = new Track(playback.env, connection, format, cohort.stream.numbering.ownShare());
+        cohort.stream.tracks.add(track);
         shareKeys();
         admission.seat().takeUp();
     }
 
     @Override
     public void onPacket(Reader packet) {
-        if (keyed != null) {
-            keyed.track().onPacket(packet);
+        if (track != null) {
+            track.onPacket(packet);
         }
     }
 
     @Override
     public long onTend() {
-        return keyed == null ? Long.MAX_VALUE : keyed.track().reportIfDue();
+        return track == null ? Long.MAX_VALUE : track.reportIfDue();
     }
 
     @Override
@@ -163,17 +217,15 @@ final class Player implements Session, Connection.Events {
             return;
         }
         ended = true;
-        if (keyed != null && tellBrowser) {
-            keyed.track().report(true);
+        if (track != null && tellBrowser) {
+            track.report(true);
         }
         connection.close(tellBrowser);
         admission.seat().close();
-        if (keyed != null) {
-            cohort.stream.tracks.remove(keyed.track());
+        if (track != null) {
+            cohort.stream.tracks.remove(track);
         }
-        if (cohort.standby != null) {
-            playback.outbox.send(cohort.standby.name(), id(), Message.ENDED, Message.ENDED.about(id()));
-        }
+        tellStandby(Message.ENDED, Message.ENDED.about(id()));
         playback.remove(this, cohort);
         client.onEnded(reason, 0);
     }
@@ -182,12 +234,28 @@ final class Player implements Session, Connection.Events {
         return cohort.standby != null && cohort.standby.name().equals(node);
     }
 
+    private void expect(List<Address> addresses) {
+        Writer message = cohort.stream.terms.write(Message.EXPECT.about(id()));
+        connection.ice().credentials().write(message);
+        tellStandby(Message.EXPECT, message.list(addresses, Writer::address));
+    }
+
     private void shareKeys() {
-        if (keyed != null && standbyClaim != null && cohort.standby != null) {
-            Writer message = cohort.writeMark(Message.KEYS.about(id()).u64(standbyClaim));
-            keyed.format().write(message);
-            message.bytes(admission.pass());
-            playback.outbox.send(cohort.standby.name(), id(), Message.KEYS, message);
+        if (track != null && standbyClaim != null && cohort.isClaim(standbyClaim)) {
+            Numbering numbering = cohort.stream.numbering;
+            numbering.beginSharing();
+            hasSharedKeys = true;
+            enlistAtNs = playback.env.nowNs() + ENLIST_AGAIN_NS;
+            Writer message = Message.KEYS.about(id()).u64(standbyClaim);
+            cohort.writeMark(message.u8(numbering.othersShare()).u8(numbering.ownShare()));
+            track.format.write(message, playback.env.nowNs());
+            tellStandby(Message.KEYS, message.bytes(admission.pass()).list(connection.paths(), Writer::address));
+        }
+    }
+
+    private void tellStandby(Message kind, Writer message) {
+        if (cohort.standby != null) {
+            playback.outbox.send(cohort.standby.name(), id(), kind, message);
         }
     }
 }

@@ -6,6 +6,7 @@ import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -27,17 +28,21 @@ final class Standby implements Absences.Watcher {
     final WebRtcPort port;
     final Outbox outbox;
 
+    private final Playback playback;
+    private final String self;
     private final SendQueue queue;
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<StandbyCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
     private long lookAtNs;
 
-    Standby(Env env, VoiceServer voice, WebRtcPort port, SendQueue queue, Outbox outbox) {
-        this.outbox = outbox;
+    Standby(Playback playback, String self, VoiceServer voice, SendQueue queue) {
+        this.playback = playback;
+        this.self = self;
         this.queue = queue;
-        this.env = env;
         this.voice = voice;
-        this.port = port;
+        env = playback.env;
+        port = playback.port;
+        outbox = playback.outbox;
         voice.absences().watch(this);
         voice.absences().attendWhile(() -> !cohorts.isEmpty());
     }
@@ -50,21 +55,30 @@ final class Standby implements Absences.Watcher {
     @Override
     public void onPresent(String server, boolean restarted) {}
 
-    boolean isDraining(String server) {
+    boolean isDraining() {
+        return isDraining(self);
+    }
+
+    private boolean isDraining(String server) {
         Node node = voice.mesh().catalog().node(server);
         return node != null && node.drainByMs() != 0;
     }
 
     void onMessage(Link from, Message kind, long id, Reader in) {
         if (kind == Message.MARKS) {
-            onMarks(in);
+            onMarks(from, in);
             return;
         }
         Ward ward = wards.get(id);
         boolean taken = switch (kind) {
-            case EXPECT -> ward != null || expect(from, Cohort.Terms.read(in), IceCredentials.read(in));
+            case EXPECT -> expect(from, Cohort.Terms.read(in), IceCredentials.read(in), in.list(Reader::address));
             case KEYS -> ward != null && ward.onKeys(in);
-            default -> ward == null || ward.onEndedByOwner();
+            default -> {
+                if (ward != null) {
+                    ward.end();
+                }
+                yield true;
+            }
         };
         if (taken) {
             from.send(Message.RECEIVED.about(id).choice(kind));
@@ -79,7 +93,9 @@ final class Standby implements Absences.Watcher {
             lookAtNs = nowNs + LOOK_INTERVAL_NS;
             for (StandbyCohort cohort : List.copyOf(cohorts.values())) {
                 String owner = cohort.owner.node();
-                cohort.tend(voice.absences().isAbsent(owner) || isDraining(owner), nowNs);
+                if (cohort.tend(voice.absences().isAbsent(owner) || (isDraining(owner) && !isDraining()), nowNs)) {
+                    playback.adopt(cohort);
+                }
             }
         }
         return lookAtNs;
@@ -95,11 +111,17 @@ final class Standby implements Absences.Watcher {
         }
     }
 
-    private boolean expect(Link owner, Cohort.Terms terms, IceCredentials credentials) {
-        StandbyCohort cohort = cohorts.get(terms.id());
-        if (wards.size() >= voice.peers().mostStandbys() || (cohort != null && cohort.isTakenForGood())) {
+    /** A server has one part in a cohort at a time, which is what lets the other tell its earlier parts for ended. */
+    private boolean expect(Link owner, Cohort.Terms terms, IceCredentials credentials, List<Address> addresses) {
+        Ward known = wards.get(credentials.id());
+        if (known != null) {
+            known.onExpected(addresses);
+            return true;
+        }
+        if (wards.size() >= voice.peers().mostStandbys() || playback.owns(terms.id(), credentials.id())) {
             return false;
         }
+        StandbyCohort cohort = cohorts.get(terms.id());
         if (cohort == null) {
             cohort = new StandbyCohort(env, voice, queue, owner, terms);
             cohorts.put(terms.id(), cohort);
@@ -108,15 +130,19 @@ final class Standby implements Absences.Watcher {
         cohort.wards.add(ward);
         wards.put(ward.id(), ward);
         env.counters().get("whep_standing_by").set(wards.size());
+        ward.onExpected(addresses);
         return true;
     }
 
-    private void onMarks(Reader in) {
+    private void onMarks(Link from, Reader in) {
         while (in.remaining() > 0) {
-            StandbyCohort cohort = cohorts.get(in.u64());
+            long id = in.u64();
+            StandbyCohort cohort = cohorts.get(id);
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
             if (cohort != null) {
                 cohort.onMark(mark);
+            } else {
+                playback.onStaleMark(from, id);
             }
         }
     }

@@ -8,7 +8,6 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 
 /** A {@link Cohort} on its standby. */
@@ -28,18 +27,12 @@ final class StandbyCohort {
     private final VoiceServer voice;
     private final SendQueue queue;
     private final LocalListeners.Handle watch;
-    private State state = State.WAITING;
+    private boolean covering;
     private int ownersPacking = 1;
     private long trustUntilNs = Long.MIN_VALUE;
     private long lent;
     private long coveringSinceNs;
     private long reportAtNs;
-
-    private enum State {
-        WAITING,
-        COVERING,
-        TAKEN_FOR_GOOD
-    }
 
     StandbyCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, Cohort.Terms terms) {
         this.env = env;
@@ -47,65 +40,59 @@ final class StandbyCohort {
         this.queue = queue;
         this.owner = owner;
         claim = env.random().nextLong();
-        stream = new Cohort(env, queue, terms, Numbering.ofStandby(), () -> {});
+        stream = new Cohort(env, queue, terms, Numbering.ofStandby());
         watch = voice.local().watch(terms.room(), this::onFrame);
     }
 
     boolean isSending() {
-        return state != State.WAITING;
-    }
-
-    boolean isTakenForGood() {
-        return state == State.TAKEN_FOR_GOOD;
+        return covering;
     }
 
     void onMark(Cohort.Mark mark) {
         long used = stream.numbering.used();
-        if (state == State.COVERING && (mark.index() > used || used == 0)) {
+        if (covering && (mark.index() > used || used == 0)) {
             trustUntilNs = env.nowNs() + TRUST_RETURN_NS; // The owner is back, and has overtaken whatever we sent.
-            enter(State.WAITING);
+            setCovering(false);
         }
-        if (state == State.WAITING) {
+        if (!covering) {
             ownersPacking = mark.framesPerPacket();
             stream.follow(mark);
         }
-        if (state == State.TAKEN_FOR_GOOD || stream.numbering.passed() >= lent + LEND_STEP) {
+        if (stream.numbering.passed() >= lent + LEND_STEP) {
             report();
         }
     }
 
-    void tend(boolean ownerIsAway, long nowNs) {
-        if (state == State.WAITING && ownerIsAway && nowNs >= trustUntilNs) {
+    /** Returns whether it has sent for so long that the players are to be this server's own. */
+    boolean tend(boolean ownerIsAway, long nowNs) {
+        if (!covering && ownerIsAway && !stream.tracks.isEmpty() && nowNs >= trustUntilNs) {
             env.counters().get("whep_takeovers_total").increment();
             coveringSinceNs = nowNs;
-            enter(State.COVERING);
+            setCovering(true);
             // The owner may have sent some of these after its last mark, so they are cut as it would cut them.
             voice.local().recent(stream.room).forEach(frame -> stream.offer(frame, ownersPacking));
         }
-        if (state == State.COVERING) {
-            cover(nowNs);
-        }
+        return covering && cover(nowNs);
     }
 
     void close() {
         watch.close();
     }
 
-    private void cover(long nowNs) {
+    private boolean cover(long nowNs) {
         if (!voice.local().isFeedAlive(stream.room)) {
             coveringSinceNs = nowNs; // It may be this server that is cut off.
         } else if (nowNs - coveringSinceNs >= Standby.TAKE_FOR_GOOD_NS) {
-            state = State.TAKEN_FOR_GOOD;
-            List.copyOf(wards).forEach(Ward::resumeSeat);
-            reportAtNs = nowNs;
+            return true;
         }
         if (nowNs >= reportAtNs) {
             report();
         }
+        return false;
     }
 
-    private void enter(State next) {
-        state = next;
+    private void setCovering(boolean next) {
+        covering = next;
         stream.forgetWaiting();
         wards.forEach(Ward::updatePatience);
     }
@@ -113,14 +100,14 @@ final class StandbyCohort {
     private void onFrame(Frame frame) {
         if (isSending()) {
             // Until its own load shows what it has taken on, this server packs no less than the owner did.
-            stream.offer(frame, Math.max(queue.framesPerPacket(), isTakenForGood() ? 1 : ownersPacking));
+            stream.offer(frame, Math.max(queue.framesPerPacket(), ownersPacking));
         }
     }
 
     private void report() {
         lent = stream.numbering.passed();
         reportAtNs = env.nowNs() + Standby.LOOK_INTERVAL_NS / 2;
-        Writer message = Message.REPORT.about(stream.id).u64(claim).varint(lent).bool(isTakenForGood());
+        Writer message = Message.REPORT.about(stream.id).u64(claim).varint(lent);
         owner.send(stream.writeMark(message, stream.numbering.used()));
     }
 }

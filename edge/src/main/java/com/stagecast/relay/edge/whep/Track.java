@@ -20,9 +20,10 @@ final class Track {
     /** Each player has a key of its own, so all can have one source identifier. */
     static final int SSRC = 0x53746167;
 
+    final Format format;
+
     private final Env env;
     private final Connection connection;
-    private final Format format;
     private final Srtp srtp;
     private final Reports reports;
     private final Losses losses;
@@ -38,12 +39,12 @@ final class Track {
         DATAGRAMS
     }
 
-    Track(Env env, Connection connection, Format format, Reports.Share share) {
+    Track(Env env, Connection connection, Format format, int share) {
         this.env = env;
         this.connection = connection;
         this.format = format;
         srtp = new Srtp(format.keys().sending());
-        reports = connection.reports(format.keys(), share);
+        reports = connection.reports(format.keys(), new Reports.Share(share, format.sinceNs()));
         losses = new Losses(env);
     }
 
@@ -73,13 +74,14 @@ final class Track {
         return sentBytes + scratch.length();
     }
 
-    void onPacket(Reader datagram) {
-        if (RtpHeader.isRtcp(datagram)) {
-            for (Rtcp report : reports.open(datagram)) {
-                env.counters().get("rtcp_reports_total:received").increment();
-                report.received().stream().filter(each -> each.ssrc() == SSRC).forEach(losses::onReport);
-            }
+    /** Returns whether it was a report of the player's. */
+    boolean onPacket(Reader datagram) {
+        List<Rtcp> opened = RtpHeader.isRtcp(datagram) ? reports.open(datagram) : List.of();
+        for (Rtcp report : opened) {
+            env.counters().get("rtcp_reports_total:received").increment();
+            report.received().stream().filter(each -> each.ssrc() == SSRC).forEach(losses::onReport);
         }
+        return !opened.isEmpty();
     }
 
     /** Returns when the next is due. */

@@ -1,22 +1,30 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.ice.IceCredentials;
-import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.webrtc.Connection;
-import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another server's player, on its standby. */
-final class Ward implements Connection.Events, LocalListeners.Events {
+final class Ward implements Connection.Events {
+    /** An owner that still wants this server asks again well within this. */
+    private static final long WAIT_FOR_KEYS_NS = 2 * Player.ENLIST_AGAIN_NS + 5 * Timing.SECOND;
+
     private final Standby standby;
     private final StandbyCohort cohort;
     private final Connection connection;
     private @Nullable Track track;
     private byte[] pass = new byte[0];
-    private LocalListeners.@Nullable Handle seat;
+    private List<Address> ownersPath = List.of();
+    private long expectedNs;
     private boolean ended;
+
+    /** What it takes to become the player's owner. The addresses are those at which the former reached it. */
+    record Estate(Connection connection, Track track, byte[] pass, List<Address> formerPath) {}
 
     Ward(Standby standby, StandbyCohort cohort, IceCredentials credentials) {
         this.standby = standby;
@@ -30,23 +38,51 @@ final class Ward implements Connection.Events, LocalListeners.Events {
         return connection.ice().credentials().id();
     }
 
-    @Override
-    public void onCheck() {
-        if (track == null) {
-            cohort.owner.send(Message.SEEN.about(id()).u64(cohort.claim));
+    /** There are addresses if the player has shaken hands already. */
+    void onExpected(List<Address> addresses) {
+        expectedNs = standby.env.nowNs();
+        if (!addresses.isEmpty()) {
+            connection.ice().release();
+            connection.ice().seek(addresses);
+            announceIfFound();
         }
     }
 
     @Override
+    public void onCheck() {
+        if (track == null && (connection.ice().isHeld() || connection.ice().path() != null)) {
+            announce();
+        }
+    }
+
+    @Override
+    public void onPath() {
+        updatePatience();
+        announce();
+    }
+
+    /** A browser reports to whichever server it prefers, and that need not be the one that sends. */
+    @Override
     public void onPacket(Reader packet) {
-        if (track != null) {
-            track.onPacket(packet);
+        if (track != null
+                && track.onPacket(packet)
+                && !cohort.isSending()
+                && packet.limit() <= Message.LONGEST_REPORT_BYTES) {
+            cohort.owner.send(Message.PASSED_ON.about(id()).raw(packet.array(), 0, packet.limit()));
         }
     }
 
     @Override
     public long onTend() {
-        return track != null && cohort.isSending() ? track.reportIfDue() : Long.MAX_VALUE;
+        if (track != null) {
+            return cohort.isSending() ? track.reportIfDue() : Long.MAX_VALUE;
+        }
+        if (standby.env.nowNs() - expectedNs > WAIT_FOR_KEYS_NS) {
+            end();
+        } else {
+            announceIfFound();
+        }
+        return standby.env.nowNs();
     }
 
     /** Keys that were sent under an earlier claim are refused: indexes that were used under it are forgotten. */
@@ -55,9 +91,13 @@ final class Ward implements Connection.Events, LocalListeners.Events {
             return false;
         }
         if (track == null) {
-            cohort.stream.follow(Cohort.Mark.read(in, standby.env.nowNs()));
-            track = new Track(standby.env, connection, Format.read(in), Reports.Share.ODD);
+            long nowNs = standby.env.nowNs();
+            Numbering numbering = cohort.stream.numbering;
+            numbering.onGranted(in.u8(), in.u8());
+            cohort.stream.follow(Cohort.Mark.read(in, nowNs));
+            track = new Track(standby.env, connection, Format.read(in, nowNs), numbering.ownShare());
             pass = in.bytes();
+            ownersPath = in.list(Reader::address);
             cohort.stream.tracks.add(track);
             updatePatience();
             connection.ice().release();
@@ -65,56 +105,53 @@ final class Ward implements Connection.Events, LocalListeners.Events {
         return true;
     }
 
-    boolean onEndedByOwner() {
-        if (!cohort.isTakenForGood()) {
-            end();
-        }
-        return true;
-    }
-
     void updatePatience() {
-        if (track != null) {
-            connection.holdsKeys(cohort.isSending());
+        if (track != null || connection.ice().path() != null) {
+            connection.holdsKeys(track != null && cohort.isSending());
         }
     }
 
-    void resumeSeat() {
+    /** Ends its time as a ward. Null if this server cannot send to the player, which is then forgotten. */
+    @Nullable
+    Estate comeOfAge() {
         if (track == null || connection.ice().path() == null) {
-            onLost();
-        } else {
-            seat = standby.voice.local().resume(pass, this);
+            end();
+            return null;
         }
-    }
-
-    @Override
-    public void onSeated(long room, String participant, byte[] newPass) {
-        standby.env.counters().get("whep_adopted_total").increment();
-    }
-
-    @Override
-    public void onEnded(Reason reason, int retryMs) {
-        onLost();
+        ended = true;
+        standby.remove(this, cohort);
+        return new Estate(connection, track, pass, ownersPath);
     }
 
     @Override
     public void onLost() {
-        if (!ended && track != null && !cohort.isTakenForGood()) {
+        if (!ended && track != null) {
             standby.outbox.send(cohort.owner.node(), id(), Message.DROPPED, Message.DROPPED.about(id()));
         }
         end();
     }
 
-    private void end() {
+    void end() {
         if (!ended) {
             ended = true;
             connection.close(false);
-            if (seat != null) {
-                seat.close();
-            }
             if (track != null) {
                 cohort.stream.tracks.remove(track);
             }
             standby.remove(this, cohort);
+        }
+    }
+
+    private void announceIfFound() {
+        if (connection.ice().path() != null) {
+            announce();
+        }
+    }
+
+    /** A server that is about to stop only keeps the path open for its next run, and uses up no share. */
+    private void announce() {
+        if (track != null || connection.ice().isHeld() || !standby.isDraining()) {
+            cohort.owner.send(Message.SEEN.about(id()).u64(cohort.claim).list(connection.paths(), Writer::address));
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
@@ -8,32 +9,75 @@ import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class NumberingTest {
     private record Report(long used, long lent) {}
 
-    /** Either server sends at any time, and any message is delivered late, twice or never. */
+    /** One run of a server, and what it has said. */
+    private static final class Run {
+        final Numbering numbering;
+        final List<Long> marks = new ArrayList<>();
+        final List<Report> reports = new ArrayList<>(List.of(new Report(0, 0)));
+
+        Run(Numbering numbering) {
+            this.numbering = numbering;
+        }
+    }
+
+    /** Either server sends at any time or is lost and comes back, and any message is delivered late, twice or never. */
     @Property(seed = "1", tries = 200)
-    void twoServersNeverTakeTheSameIndex(@ForAll long seed) {
+    void noTwoServersEverTakeTheSameIndex(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Numbering owner = Numbering.ofOwner();
-        Numbering standby = Numbering.ofStandby();
-        List<Long> beats = new ArrayList<>(List.of(0L));
-        List<Report> reports = new ArrayList<>(List.of(new Report(0, 0)));
         BitSet taken = new BitSet();
-        for (int step = 0; step < 300; step++) {
-            switch (random.nextInt(6)) {
-                case 0 -> take(owner, random.nextInt(5000), taken);
-                case 1 -> take(standby, random.nextInt(5000), taken);
-                case 2 -> beats.add(owner.passed());
-                case 3 -> reports.add(new Report(standby.used(), standby.passed()));
-                case 4 -> standby.overtake(beats.get(Math.max(0, beats.size() - 1 - random.nextInt(3))));
-                default -> {
-                    Report report = reports.get(Math.max(0, reports.size() - 1 - random.nextInt(3)));
-                    owner.onReport(report.used(), report.lent());
-                }
+        Run owner = new Run(Numbering.ofOwner());
+        take(owner.numbering, random.nextInt(20_000), taken);
+
+        while (owner.numbering.grant()) {
+            Run standby = new Run(Numbering.ofStandby());
+            standby.numbering.onGranted(owner.numbering.othersShare(), owner.numbering.ownShare());
+            owner.marks.add(owner.numbering.passed());
+            standby.numbering.overtake(owner.marks.getLast());
+            for (int step = random.nextInt(60); step > 0; step--) {
+                step(owner, standby, random, taken);
+            }
+            owner = random.nextBoolean() ? owner : standby;
+            take(owner.numbering, random.nextInt(3000), taken);
+        }
+    }
+
+    @Test
+    void aTakeoverAndItsUndoingStayWithinWhatAReceiverFollows() {
+        for (int at = 1; at < 30_000; at += 7) {
+            Numbering owner = Numbering.ofOwner();
+            Numbering standby = Numbering.ofStandby();
+            long last = owner.take(at);
+            owner.grant();
+            standby.onGranted(owner.othersShare(), owner.ownShare());
+            standby.overtake(last);
+
+            owner.onReport(standby.take(1), standby.passed());
+
+            assertThat(owner.take(1) - last).isLessThan(1 << 15);
+        }
+    }
+
+    private static void step(Run owner, Run standby, SplittableRandom random, BitSet taken) {
+        switch (random.nextInt(6)) {
+            case 0 -> take(owner.numbering, random.nextInt(3000), taken);
+            case 1 -> take(standby.numbering, random.nextInt(3000), taken);
+            case 2 -> owner.marks.add(owner.numbering.passed());
+            case 3 -> standby.reports.add(new Report(standby.numbering.used(), standby.numbering.passed()));
+            case 4 -> standby.numbering.overtake(recent(owner.marks, random));
+            default -> {
+                Report report = recent(standby.reports, random);
+                owner.numbering.onReport(report.used(), report.lent());
             }
         }
+    }
+
+    private static <T> T recent(List<T> messages, SplittableRandom random) {
+        return messages.get(Math.max(0, messages.size() - 1 - random.nextInt(3)));
     }
 
     private static void take(Numbering numbering, int count, BitSet taken) {

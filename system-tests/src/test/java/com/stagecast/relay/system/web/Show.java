@@ -121,6 +121,22 @@ final class Show implements Client {
                 .isTrue();
     }
 
+    /** Returns when each of its packets came. */
+    List<Long> addPlayerThatReachesOnlyTheOwner() throws Exception {
+        call("plain", 99);
+        List<Long> heardNs = new ArrayList<>();
+        SimProcess device = cluster.client();
+        String oneAddress = answer.replaceAll("a=candidate:2 .*\r\n", "");
+        WhepPlayer plain = device.run(new WhepPlayer(
+                edges.client(device),
+                IDENTITY,
+                99,
+                oneAddress,
+                (_, _, _, _, _) -> heardNs.add(cluster.world().nowNs())));
+        edges.shakeHandsUntil(() -> plain.isSecured() && !heardNs.isEmpty());
+        return heardNs;
+    }
+
     static Address portOf(Node node) {
         return WebRtcPort.of(node.address());
     }

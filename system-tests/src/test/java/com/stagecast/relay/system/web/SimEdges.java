@@ -43,17 +43,27 @@ final class SimEdges {
     SimEdges(SimCluster cluster) throws IOException {
         this.cluster = cluster;
         for (SimNode node : cluster.nodes(Role.VOICE)) {
-            sockets.put(node.node().name(), new ArrayList<>());
-            EdgeConfig config = new EdgeConfig(node.node().address(), _ -> null, _ -> true);
-            edges.put(
-                    node.node().name(),
-                    new Edge(
-                            node.context(),
-                            node.machine(VoiceServer.class),
-                            config,
-                            new DtlsIdentity(),
-                            port -> open(node, port)));
+            equip(node);
         }
+    }
+
+    /** Starts a node that was killed. */
+    void start(Node node) throws IOException {
+        cluster.fleet().start(node);
+        equip(cluster.node(node.name()));
+    }
+
+    private void equip(SimNode node) throws IOException {
+        sockets.put(node.node().name(), new ArrayList<>());
+        EdgeConfig config = new EdgeConfig(node.node().address(), _ -> null, _ -> true);
+        edges.put(
+                node.node().name(),
+                new Edge(
+                        node.context(),
+                        node.machine(VoiceServer.class),
+                        config,
+                        new DtlsIdentity(),
+                        port -> open(node, port)));
     }
 
     Edge on(Node node) {

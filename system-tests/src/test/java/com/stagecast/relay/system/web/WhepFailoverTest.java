@@ -16,7 +16,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.web.Show.Packet;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,25 +77,6 @@ class WhepFailoverTest {
         assertThat(show.gapMs()).isLessThan(100);
         assertThat(show.counter(show.standby, "listeners")).isEqualTo(1);
         show.assertSafe();
-    }
-
-    @Test
-    @KnownIssue("packets after the second loss")
-    void aStockPlayerOutlivesARestartOfItsServerAndThenTheLossOfItsStandby() throws Exception {
-        Show show = new Show(1);
-        show.edges.kill(show.owner);
-        show.run(2000);
-        show.cluster.fleet().start(show.owner);
-        show.run(10_000);
-
-        show.edges.kill(show.standby);
-        show.run(500);
-        int before = show.packets.size();
-        show.run(2000);
-
-        assertThat(show.packets.size() - before)
-                .as("packets after the second loss")
-                .isPositive();
     }
 
     @Test

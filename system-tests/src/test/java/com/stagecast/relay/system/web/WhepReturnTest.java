@@ -1,0 +1,126 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.system.web.Show.Packet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stock WHEP player, whose two servers stop and come back in turn. */
+class WhepReturnTest {
+    @Test
+    void outlivesEachLossOnceTheServerThatWasLostBeforeIsBack() throws Exception {
+        Show show = new Show(1);
+
+        for (int turn = 0; turn < 13; turn++) {
+            Node sender = turn % 2 == 0 ? show.owner : show.standby;
+            show.edges.kill(sender);
+            show.run(turn % 3 * 1500);
+            show.edges.start(sender);
+            show.run(4000);
+        }
+
+        assertHeardWhole(show);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hearsEveryFrameOfRollingDeploys(boolean standbyFirst) throws Exception {
+        Show show = new Show(2);
+
+        for (int turn = 0; turn < 8; turn++) {
+            Node node = (turn % 2 == 0) == standbyFirst ? show.standby : show.owner;
+            show.cluster.ok(new Write.Drain(Write.Target.NODE, node.name(), 10_000));
+            show.cluster.world().runUntil(() -> show.counter(node, "listeners") == 0, 10 * Timing.SECOND);
+            show.run(turn % 3 * 1000);
+            show.edges.kill(node);
+            show.run(1000);
+            show.edges.start(node);
+            show.run(1000);
+            show.cluster.ok(new Write.CancelDrain(Write.Target.NODE, node.name()));
+        }
+        show.run(1000);
+
+        assertHeardWhole(show);
+    }
+
+    @Test
+    void isNotPassedToAndFroBetweenTwoServersThatDrain() throws Exception {
+        Show show = new Show(3);
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.standby.name(), 60_000));
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 60_000));
+
+        show.run(10_000);
+
+        assertThat(show.counter(show.standby, "whep_takeovers_total")).isZero();
+        assertHeardWhole(show);
+    }
+
+    @Test
+    void oneThatReachesOnlyItsOwnerIsServedUntilTheDrainsDeadline() throws Exception {
+        Show show = new Show(4);
+        List<Long> heardNs = show.addPlayerThatReachesOnlyTheOwner();
+
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 20_000));
+        show.run(10_000);
+
+        assertThat(show.cluster.world().nowNs() - heardNs.getLast()).isLessThan(25 * Timing.MS);
+        assertThat(show.counter(show.standby, "listeners")).isEqualTo(1);
+        assertHeardWhole(show);
+    }
+
+    @Test
+    void aRemovalEndsItOnTheServerThatHasTakenItBack() throws Exception {
+        Show show = new Show(5);
+        show.edges.kill(show.owner);
+        show.edges.start(show.owner);
+        show.run(5000);
+
+        show.cluster.ok(new Write.RemoveParticipant(Show.ROOM, "fan"));
+        show.run(500);
+        int heard = show.packets.size();
+        show.edges.kill(show.standby);
+        show.run(3000);
+
+        assertThat(show.packets).hasSize(heard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void noIndexIsUsedTwiceThroughRestartsPausesAndCuts(long seed) throws Exception {
+        Show show = new Show(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+
+        for (int turn = 0; turn < 6; turn++) {
+            Node victim = random.nextBoolean() ? show.owner : show.standby;
+            Set<String> cut = Set.of((victim.equals(show.owner) ? show.standby : show.owner).name());
+            show.cluster.fleet().impose(victim, new Conditions(0, 0, 0, false, false, false, cut, 0, 0));
+            show.edges.pause(victim, random.nextLong(100, 3000) * Timing.MS); // after which both may send
+            show.run(random.nextLong(3000, 5000));
+            if (random.nextBoolean()) {
+                show.edges.kill(victim);
+                show.edges.start(victim);
+            }
+            show.cluster.fleet().impose(victim, Conditions.NONE);
+            show.run(7000);
+        }
+
+        assertThat(show.gapMs()).isLessThan(100);
+        show.assertSafe();
+    }
+
+    private static void assertHeardWhole(Show show) {
+        List<Packet> played = show.played();
+        assertThat(show.gapMs()).isLessThan(100);
+        assertThat(played.getLast().timestamp() - played.getFirst().timestamp()).isEqualTo(960 * (played.size() - 1));
+        show.assertSafe();
+    }
+}
