@@ -37,6 +37,7 @@
         <directory>../scenarios</directory>
         <includes>
           <include>demo.toml</include>
+          <include>demo-rehearsal.toml</include>
         </includes>
       </resource>
     </resources>
