@@ -14,6 +14,7 @@
 | 15 stops, beside eight busy loops | 447,000 | 11,083 | 1, at 407 ms |
 
 The SDK never took a frame for younger than it was. So its dates are right, and that one thread lost its core between the last look and the callback.
+With an RTP sender the same run had one late frame too, at 502 ms, and no date was more than 13 ms too young. The 230 were not reproduced; that run's program is not kept, so why it saw them is not known.
 
 **What is left.** A thread can be stopped between any look at the clock and the application's first instruction, and no code in the SDK can prevent that. The same holds for a WebRTC sender and its system call.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A loop reports its end, and the node exits on that. An error in offloaded work or the end of a sender thread ends the loop, and so do 2 s in which every tick of the role throws. A stack overflow counts as an exception, since input can cause one. `Subscriber` passes each frame on by itself, and a WHIP or WHEP request whose opener throws gets 500. Sources' ports share one batch.
 
-**Cost.** None measured. A role that throws once still carries on, perhaps half updated: ending it would let one datagram stop every node.
+A throw while a role acts on a change of the catalog ends the node too, as one in a replicated state does. The node would otherwise vouch for a version whose fence or removal it had not acted on.
 
-**Test.** `MachineLoopTest`, `RunningNodeTest.failsWhenTheThreadOfARoleEnds`, `HostileSpeakerTest.aBugThatOneFrameReachesCostsTheRestOfItsDatagramNothing`.
+**Cost.** None measured. A bug in that path now restarts every node that it is reached in. A role that throws anywhere else still carries on, perhaps half updated: clients reach that code, so ending it would let one datagram stop every node.
+
+**Test.** `MachineLoopTest`, `RunningNodeTest.failsWhenTheThreadOfARoleEnds` and `.failsWhenARoleHasActedOnOnlyHalfOfAChangeOfTheCatalog`, `HostileSpeakerTest.aBugThatOneFrameReachesCostsTheRestOfItsDatagramNothing`.

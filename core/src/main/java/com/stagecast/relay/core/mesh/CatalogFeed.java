@@ -353,7 +353,12 @@ public final class CatalogFeed {
         env.counters().get("catalog_version").set(catalog.version());
         currency.onNews();
         Change change = new Change(entry);
-        watchers.forEach(watcher -> watcher.accept(change));
+        try {
+            watchers.forEach(watcher -> watcher.accept(change));
+        } catch (RuntimeException | StackOverflowError bug) {
+            // An error ends the node. It would vouch for a version whose fence or removal it may not have acted on.
+            throw new AssertionError("version " + catalog.version() + " of the catalog was only half applied", bug);
+        }
     }
 
     private boolean isSealed(long version, byte[] entry, byte[] seal) {

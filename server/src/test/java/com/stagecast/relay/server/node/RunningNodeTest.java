@@ -16,9 +16,11 @@ import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -51,6 +53,7 @@ import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -409,6 +412,40 @@ class RunningNodeTest {
         });
 
         assertThat(running.getFirst().failure().get(20, TimeUnit.SECONDS)).isSameAs(shortage);
+    }
+
+    @Test
+    void failsWhenARoleHasActedOnOnlyHalfOfAChangeOfTheCatalog() throws Exception {
+        RuntimeException bug = new IllegalStateException("planted");
+        CompletableFuture<Env> env = new CompletableFuture<>();
+        CompletableFuture<Broker> broker = new CompletableFuture<>();
+        running.add(RunningNode.start(dir, "two", new Hooks() {
+            @Override
+            public Env env(Role role, Env real) {
+                if (role == Role.BROKER) {
+                    env.complete(real);
+                }
+                return real;
+            }
+
+            @Override
+            public Machine machine(Role role, Machine real) {
+                if (real instanceof Broker it) {
+                    broker.complete(it);
+                }
+                return real;
+            }
+        }));
+
+        env.get().post(() -> {
+            broker.join().mesh().feed().watch(_ -> {
+                throw bug;
+            });
+            broker.join().mesh().feed().restore(1, List.of());
+        });
+
+        assertThat(running.getFirst().failure()).succeedsWithin(Duration.ofSeconds(10));
+        assertThat(running.getFirst().failure().get()).hasCause(bug);
     }
 
     @Test
