@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -113,9 +114,19 @@ final class Lookout {
     /** Whether it is sure that nobody hears without a claim on record. It is not while a bridge is missing too. */
     boolean accountsForAll() {
         return names(Role.VOICE)
-                .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
-                        ? isOnRecord(server)
-                        : names(Role.BRIDGE).allMatch(bridge -> says(bridge, server, false)));
+                .allMatch(server ->
+                        silentNs(server) < MISSED_AFTER_NS ? isOnRecord(server) : isMissedByEveryBridge(server));
+    }
+
+    /** The silent servers that a bridge, silent too, may still be feeding. Only that bridge's broker can tell. */
+    List<String> unaccounted() {
+        return names(Role.VOICE)
+                .filter(server -> silentNs(server) >= MISSED_AFTER_NS && !isMissedByEveryBridge(server))
+                .toList();
+    }
+
+    private boolean isMissedByEveryBridge(String server) {
+        return names(Role.BRIDGE).allMatch(bridge -> says(bridge, server, false));
     }
 
     private boolean isOnRecord(String server) {

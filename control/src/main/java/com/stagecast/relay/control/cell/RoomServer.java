@@ -119,7 +119,7 @@ public final class RoomServer implements Machine, CellRecords {
         if (now >= roundAtNs) {
             roundAtNs = now + Upkeep.ROUND_NS;
             lookout.onRound();
-            upkeep.onRound(log.isLeader());
+            upkeep.onRound(log.isLeader(), now);
             desk.onRound();
             send(formerHolders.onRound(now, log.isLeader() && isCurrent()), DirectoryMessage.Moved::new);
             env.counters().get("directory_listed").set(directory.listedCount());
@@ -136,9 +136,10 @@ public final class RoomServer implements Machine, CellRecords {
                 mesh.links(Role.VOICE).forEach(desk::announce); // They resend at once, not after their next heartbeat.
             }
         }
+        replaced.keySet().forEach(server -> upkeep.onReplaced(server, now));
         send(replaced, DirectoryMessage.Replaced::new);
         send(contested, DirectoryMessage.Contested::new);
-        long next = Math.min(roundAtNs, stewardship.onTick(now));
+        long next = Math.min(Math.min(roundAtNs, upkeep.onTick(now)), stewardship.onTick(now));
         return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
     }
 
@@ -150,6 +151,11 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public boolean isCurrent() {
         return stewardship.oversees(VOICE_SERVERS) && lookout.isCurrent();
+    }
+
+    @Override
+    public List<String> unaccounted() {
+        return lookout.unaccounted();
     }
 
     @Override

@@ -22,6 +22,9 @@ final class Upkeep {
     /** 3 seconds, or 30 heartbeats. Giving a live server up costs it only a fresh round of claims. */
     private static final int SILENT_ROUNDS = 12;
 
+    /** Between two rejoins of a crowd. A client loses 350 ms at a door that has died. */
+    private static final long LULL_NS = 500 * Timing.MS;
+
     private static final int PROBE_EVERY_ROUNDS = 20;
 
     private static final int MAX_IDS_PER_COMMAND = 200;
@@ -32,9 +35,10 @@ final class Upkeep {
     private final Lookout lookout;
     private final Predicate<String> isCutOff;
     private final Map<String, Integer> silentRounds = new HashMap<>();
-    private final Map<String, Integer> claimsBefore = new HashMap<>();
+    private final Map<String, Long> emptyingUntilNs = new HashMap<>();
     private final Set<Command> unfinished = new HashSet<>();
     private long roundsLed;
+    private long lookAgainNs = Long.MAX_VALUE;
 
     /** @param isCutOff whether a server that is silent here is heard by another member */
     Upkeep(Directory directory, Catalog catalog, Committer committer, Lookout lookout, Predicate<String> isCutOff) {
@@ -49,7 +53,26 @@ final class Upkeep {
         silentRounds.remove(server);
     }
 
-    void onRound(boolean leads) {
+    /** A listener of this server has joined elsewhere. */
+    void onReplaced(String server, long nowNs) {
+        if (silentRounds.containsKey(server)) {
+            emptyingUntilNs.put(server, nowNs + LULL_NS);
+        }
+    }
+
+    /** Returns when to call again. */
+    long onTick(long nowNs) {
+        if (nowNs >= lookAgainNs) {
+            lookAgainNs = Long.MAX_VALUE;
+            if (unfinished.isEmpty()) {
+                expireSilentServers(nowNs);
+            }
+        }
+        return lookAgainNs;
+    }
+
+    void onRound(boolean leads, long nowNs) {
+        emptyingUntilNs.values().removeIf(untilNs -> untilNs <= nowNs);
         if (!leads) {
             silentRounds.clear();
             roundsLed = 0;
@@ -59,19 +82,20 @@ final class Upkeep {
         directory.tenures().forEach(tenure -> silentRounds.merge(tenure.server(), 1, Integer::sum));
         roundsLed++;
         if (unfinished.isEmpty()) {
-            expireSilentServers();
+            expireSilentServers(nowNs);
             endRooms();
             sweep();
             probe();
         }
-        claimsBefore.clear();
-        directory.tenures().forEach(tenure -> claimsBefore.put(tenure.server(), tenure.claims()));
     }
 
-    private void expireSilentServers() {
+    private void expireSilentServers(long nowNs) {
+        lookAgainNs = emptyingUntilNs.values().stream()
+                .filter(untilNs -> untilNs > nowNs)
+                .reduce(Long.MAX_VALUE, Math::min);
         List<Long> silent = directory.tenures().stream()
                 .filter(tenure -> silentRounds.getOrDefault(tenure.server(), 0) > SILENT_ROUNDS)
-                .filter(tenure -> !isBeingEmptied(tenure))
+                .filter(tenure -> !isBeingEmptied(tenure, nowNs))
                 .filter(tenure -> !isCutOff.test(tenure.server()) && lookout.seemsDead(tenure.server()))
                 .map(Tenure::id)
                 .limit(MAX_IDS_PER_COMMAND)
@@ -85,8 +109,8 @@ final class Upkeep {
      * Whether a silent server's listeners are just now joining elsewhere. Unlisting half of a cell takes a second, in which
      * those very joins would wait, so they get as long again to leave little to unlist.
      */
-    private boolean isBeingEmptied(Tenure tenure) {
-        return tenure.claims() < claimsBefore.getOrDefault(tenure.server(), 0)
+    private boolean isBeingEmptied(Tenure tenure, long nowNs) {
+        return nowNs < emptyingUntilNs.getOrDefault(tenure.server(), Long.MIN_VALUE)
                 && silentRounds.getOrDefault(tenure.server(), 0) <= 2 * SILENT_ROUNDS;
     }
 

@@ -24,12 +24,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Puts a question to every cell, and gathers the replies. A reply counts for the cell on its sender's certificate and
  * no other, and a cell that is slow, dead or babbling costs a caller only its own part of the answer.
  */
-final class CellSurvey {
+final class CellSurvey implements Cells {
     static final int MAX_OPEN = 1024;
 
     private static final long ASK_AGAIN_NS = 250 * Timing.MS;
@@ -37,6 +38,7 @@ final class CellSurvey {
 
     private final Env env;
     private final Mesh mesh;
+    private final Predicate<String> mayBeFed;
     private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
     private final Writer out = new Writer();
     private long checkAtNs = Long.MAX_VALUE;
@@ -46,7 +48,7 @@ final class CellSurvey {
 
     private final class Survey<R> {
         final long nonce = env.random().nextLong();
-        final long startedNs = env.nowNs();
+        final long deadlineNs;
         final Map<String, Question<R>> unanswered = new TreeMap<>();
         final Map<Link, ReplyParts> parts = new HashMap<>();
         final SortedMap<String, R> replies = new TreeMap<>();
@@ -54,7 +56,8 @@ final class CellSurvey {
         final Consumer<Replies<R>> done;
         long askAtNs;
 
-        Survey(Consumer<Replies<R>> done) {
+        Survey(long latestNs, Consumer<Replies<R>> done) {
+            deadlineNs = Math.min(latestNs, env.nowNs() + TIMEOUT_NS);
             this.done = done;
         }
 
@@ -65,8 +68,9 @@ final class CellSurvey {
                     : parts.computeIfAbsent(from, _ -> new ReplyParts()).add(in);
             if (question != null && whole != null) {
                 boolean isCurrent = whole.bool();
+                boolean mayLackSome = whole.list(Reader::text).stream().anyMatch(mayBeFed);
                 replies.put(from.cell(), question.readReply(whole));
-                if (!isCurrent) {
+                if (!isCurrent || mayLackSome) {
                     silent.add(from.cell());
                 }
                 unanswered.remove(from.cell());
@@ -81,14 +85,14 @@ final class CellSurvey {
         }
 
         void ask() {
-            askAtNs = env.nowNs() + ASK_AGAIN_NS;
+            askAtNs = Math.min(deadlineNs, env.nowNs() + ASK_AGAIN_NS);
             for (Link link : awaited()) {
                 link.send(Objects.requireNonNull(unanswered.get(link.cell())).write(out, nonce));
             }
         }
 
         void finishIfOver() {
-            if (awaited().isEmpty() || env.nowNs() - startedNs >= TIMEOUT_NS) {
+            if (awaited().isEmpty() || env.nowNs() >= deadlineNs) {
                 open.remove(nonce);
                 silent.addAll(unanswered.keySet());
                 done.accept(new Replies<>(replies, List.copyOf(silent)));
@@ -96,30 +100,60 @@ final class CellSurvey {
         }
     }
 
-    CellSurvey(Env env, Mesh mesh) {
+    /** @param mayBeFed whether a voice server that its directory takes for dead may be playing */
+    CellSurvey(Env env, Mesh mesh, Predicate<String> mayBeFed) {
+        this.mayBeFed = mayBeFed;
         this.env = env;
         this.mesh = mesh;
     }
 
-    <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+    /** For a caller who must have its answer by this time, however many rounds of questions that takes. */
+    Cells until(long latestNs) {
+        return new Cells() {
+            @Override
+            public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+                checkRoom();
+                start(toEveryCell(questionForCell), latestNs, done);
+            }
+
+            @Override
+            public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
+                start(questionsByCell, latestNs, done);
+            }
+        };
+    }
+
+    @Override
+    public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+        until(Long.MAX_VALUE).ask(questionForCell, done);
+    }
+
+    private void checkRoom() {
         if (open.size() >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
         }
-        askFurther(questionForCell, done);
     }
 
     /** Asks every cell, for a caller whose first question was let in. */
     <R> void askFurther(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+        askFurther(toEveryCell(questionForCell), done);
+    }
+
+    @Override
+    public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
+        start(questionsByCell, Long.MAX_VALUE, done);
+    }
+
+    private <R> Map<String, Question<R>> toEveryCell(Function<String, Question<R>> questionForCell) {
         Map<String, Question<R>> questions = new TreeMap<>();
         for (Cell cell : mesh.catalog().cells()) {
             questions.put(cell.name(), questionForCell.apply(cell.name()));
         }
-        askFurther(questions, done);
+        return questions;
     }
 
-    /** Asks some cells, for a caller whose first question was let in. */
-    <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-        Survey<R> survey = new Survey<>(done);
+    private <R> void start(Map<String, Question<R>> questionsByCell, long latestNs, Consumer<Replies<R>> done) {
+        Survey<R> survey = new Survey<>(latestNs, done);
         survey.unanswered.putAll(questionsByCell);
         open.put(survey.nonce, survey);
         survey.ask();

@@ -40,8 +40,6 @@ final class Diagnoses {
     private final Env env;
     private final Mesh mesh;
     private final Catalog catalog;
-    private final CellSurvey survey;
-    private final ListenerReads listeners;
     private final List<Case> open = new ArrayList<>();
 
     private static final class Case {
@@ -59,21 +57,19 @@ final class Diagnoses {
         }
     }
 
-    Diagnoses(Env env, Mesh mesh, CellSurvey survey) {
+    Diagnoses(Env env, Mesh mesh) {
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
-        this.survey = survey;
-        this.listeners = new ListenerReads(survey);
     }
 
-    void start(Room room, String participant, Consumer<Read.Diagnosis> done) {
+    void start(Room room, String participant, Cells cells, Consumer<Read.Diagnosis> done) {
         if (open.size() >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " diagnoses open");
         }
         Case opened = new Case(room, env.nowNs(), done);
-        listeners.assignment(room, participant, found -> opened.assignment = found);
-        survey.<List<Server>>ask(_ -> new Question.Servers(), replies -> opened.servers = replies);
+        new ListenerReads(cells).assignment(room, participant, found -> opened.assignment = found);
+        cells.<List<Server>>ask(_ -> new Question.Servers(), replies -> opened.servers = replies);
         open.add(opened);
         for (Lane lane : Lane.values()) {
             Node broker = catalog.broker(room, lane);

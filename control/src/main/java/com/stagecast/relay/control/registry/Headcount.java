@@ -24,11 +24,11 @@ final class Headcount {
     private final SortedSet<String> silent = new TreeSet<>();
     private final Env env;
     private final Catalog catalog;
-    private final CellSurvey survey;
+    private final Cells survey;
     private final Consumer<Headcount> done;
     private final long startedNs;
 
-    private Headcount(Env env, Catalog catalog, CellSurvey survey, Consumer<Headcount> done) {
+    private Headcount(Env env, Catalog catalog, Cells survey, Consumer<Headcount> done) {
         this.env = env;
         this.catalog = catalog;
         this.survey = survey;
@@ -36,8 +36,8 @@ final class Headcount {
         startedNs = env.nowNs();
     }
 
-    /** Calls back, unless it throws as {@link CellSurvey#ask} does. */
-    static void take(Env env, Catalog catalog, CellSurvey survey, Consumer<Headcount> done) {
+    /** Calls back, unless it throws as {@link Cells#ask} does. */
+    static void take(Env env, Catalog catalog, Cells survey, Consumer<Headcount> done) {
         survey.ask(_ -> new Question.Crowds(0), new Headcount(env, catalog, survey, done)::onPages);
     }
 

@@ -18,9 +18,9 @@ final class ListenerReads {
             Comparator.<Read.Listener, Boolean>comparing(each -> !each.server().isEmpty())
                     .thenComparingLong(Read.Listener::generation));
 
-    private final CellSurvey survey;
+    private final Cells survey;
 
-    ListenerReads(CellSurvey survey) {
+    ListenerReads(Cells survey) {
         this.survey = survey;
     }
 

@@ -27,14 +27,12 @@ final class Overviews {
     private final Env env;
     private final Catalog catalog;
     private final ConnectedSpeakers speakers;
-    private final CellSurvey survey;
     private final Rolls rolls;
 
-    Overviews(Env env, RegistryState state, CellSurvey survey, Rolls rolls) {
+    Overviews(Env env, RegistryState state, Rolls rolls) {
         this.env = env;
         this.catalog = state.catalog();
         this.speakers = state.speakers();
-        this.survey = survey;
         this.rolls = rolls;
     }
 
@@ -49,8 +47,8 @@ final class Overviews {
         return new Read.SpeakerPage(page, next, rolls.air(room), rolls.oversees(room));
     }
 
-    void overview(Read.GetOverview asked, Consumer<Read.Overview> done) {
-        Headcount.take(env, catalog, survey, count -> {
+    void overview(Read.GetOverview asked, Cells cells, Consumer<Read.Overview> done) {
+        Headcount.take(env, catalog, cells, count -> {
             List<Room> heard = count.rooms()
                     .sorted(Comparator.comparingLong(count::listeners)
                             .reversed()

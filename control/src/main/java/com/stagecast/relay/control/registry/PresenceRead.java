@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * A cell that has forgotten somebody says how high the departure may have been, and the cursor how high this reader has seen one.
  */
 final class PresenceRead {
-    private final CellSurvey survey;
+    private final Cells survey;
     private final long room;
     private final PresenceCursor from;
     private final PresenceCursor next;
@@ -40,7 +40,7 @@ final class PresenceRead {
         }
     }
 
-    PresenceRead(CellSurvey survey, long room, long lastRestore, String cursor, Consumer<Read.PresencePage> done) {
+    PresenceRead(Cells survey, long room, long lastRestore, String cursor, Consumer<Read.PresencePage> done) {
         this.survey = survey;
         this.room = room;
         this.done = done;

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -21,9 +22,11 @@ import java.util.function.Consumer;
 
 /** Answers a read from a state that has caught up with the log. */
 final class Reads {
+    /** A read is promised in 3 s. That leaves time for a diagnosis's last look, and for the answer to be written. */
+    private static final long CELLS_ANSWER_WITHIN_NS = 2800 * Timing.MS;
+
     private final RegistryState state;
     private final CellSurvey survey;
-    private final ListenerReads listeners;
     private final Diagnoses diagnoses;
     private final ClusterView cluster;
     private final Overviews overviews;
@@ -37,37 +40,38 @@ final class Reads {
             ClusterView cluster,
             Rolls rolls,
             Keyring keys) {
-        this.overviews = new Overviews(env, state, survey, rolls);
+        this.overviews = new Overviews(env, state, rolls);
         this.diagnoses = diagnoses;
         this.state = state;
         this.survey = survey;
-        this.listeners = new ListenerReads(survey);
         this.cluster = cluster;
         this.keys = keys;
     }
 
     /** Calls back, now or when the cells have replied, unless it throws {@link RefusedException}. */
-    void answer(Read<?> read, String leader, Consumer<Object> done) {
+    void answer(Read<?> read, long takenNs, String leader, Consumer<Object> done) {
+        Cells cells = survey.until(takenNs + CELLS_ANSWER_WITHIN_NS);
+        ListenerReads listeners = new ListenerReads(cells);
         switch (read) {
             case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
             case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
-            case Read.GetOverview r -> overviews.overview(r, done::accept);
+            case Read.GetOverview r -> overviews.overview(r, cells, done::accept);
             case Read.ListSpeakers r -> done.accept(overviews.speakers(room(r.room()), r.after(), r.limit()));
             case Read.ListEvents r -> done.accept(events(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
-            case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), done::accept);
+            case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), cells, done::accept);
             case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
             case Read.ListPresence r ->
-                new PresenceRead(survey, room(r.room()).id(), state.events().lastGap(), r.cursor(), done::accept)
+                new PresenceRead(cells, room(r.room()).id(), state.events().lastGap(), r.cursor(), done::accept)
                         .start();
-            case Read.GetCluster _ -> describeCluster(leader, done);
+            case Read.GetCluster _ -> describeCluster(cells, leader, done);
         }
     }
 
     /** Asks both questions at once, so that a silent cell is waited for only once. */
-    private void describeCluster(String leader, Consumer<Object> done) {
+    private void describeCluster(Cells cells, String leader, Consumer<Object> done) {
         List<CellSurvey.Replies<List<CellRecords.Server>>> servers = new ArrayList<>();
         List<CellSurvey.Replies<Map<String, String>>> builds = new ArrayList<>();
         Runnable finish = () -> {
@@ -76,11 +80,11 @@ final class Reads {
                         leader, servers.getFirst(), builds.getFirst().byCell()));
             }
         };
-        survey.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
+        cells.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
             servers.add(replies);
             finish.run();
         });
-        survey.<Map<String, String>>ask(_ -> new Question.Builds(), replies -> {
+        cells.<Map<String, String>>ask(_ -> new Question.Builds(), replies -> {
             builds.add(replies);
             finish.run();
         });

@@ -85,13 +85,13 @@ public final class Registry implements Machine, Operations {
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
         lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
-        survey = new CellSurvey(env, mesh);
+        survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         Judge judge = new Judge(env, mesh.clock(), state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
                 env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed()), this::offer);
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
         enrolment = new Enrolment(context, mesh, calls, this);
-        diagnoses = new Diagnoses(env, mesh, survey);
+        diagnoses = new Diagnoses(env, mesh);
         reads = new Reads(
                 env,
                 state,
@@ -149,10 +149,11 @@ public final class Registry implements Machine, Operations {
     private <A> void serve(String requestId, Request<A> request, Writes writes, Consumer<Answer<A>> done) {
         @SuppressWarnings("unchecked") // each kind of request is answered with the type that it names
         Consumer<Answer<Object>> answer = any -> done.accept((Answer<A>) any);
+        long takenNs = env.nowNs();
         try {
             switch (RequestChecks.checked(requestId, request)) {
                 case Write<?> write -> writes.write(requestId, write, answer);
-                case Read<?> read -> calls.catchUp(caughtUp -> read(read, caughtUp, answer));
+                case Read<?> read -> calls.catchUp(caughtUp -> read(read, takenNs, caughtUp, answer));
             }
         } catch (RefusedException e) {
             env.post(() -> done.accept(e.toAnswer()));
@@ -209,13 +210,13 @@ public final class Registry implements Machine, Operations {
         }
     }
 
-    private void read(Read<?> read, Answer<Object> caughtUp, Consumer<Answer<Object>> done) {
+    private void read(Read<?> read, long takenNs, Answer<Object> caughtUp, Consumer<Answer<Object>> done) {
         if (caughtUp instanceof Answer.Failed<Object>) {
             done.accept(caughtUp);
             return;
         }
         try {
-            reads.answer(read, leader, value -> env.post(() -> done.accept(new Answer.Ok<>(value))));
+            reads.answer(read, takenNs, leader, value -> env.post(() -> done.accept(new Answer.Ok<>(value))));
         } catch (RefusedException e) {
             done.accept(e.toAnswer());
         }

@@ -118,6 +118,14 @@ final class Rolls {
         return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
     }
 
+    /** Whether a voice server may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
+    boolean mayBeFed(String server) {
+        return hears(server)
+                || catalog.slots().stream()
+                        .map(Slot::lastHolder)
+                        .anyMatch(broker -> !broker.isEmpty() && !isCalledBy(broker));
+    }
+
     boolean isCalledBy(String broker) {
         Run run = runs.get(broker);
         return run != null && isCurrent(run);

@@ -45,6 +45,9 @@ public interface CellRecords {
     /** False while listeners may be coming and going on voice servers that this member does not reach. */
     boolean isCurrent();
 
+    /** The voice servers that it takes for dead without the word of every bridge. It is current only if they are. */
+    List<String> unaccounted();
+
     /** How many of a room's listeners are listed. */
     long count(long room);
 

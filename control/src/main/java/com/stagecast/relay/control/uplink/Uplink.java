@@ -146,7 +146,9 @@ public final class Uplink {
     }
 
     private <R> void reply(Link to, long nonce, Question<R> question, R reply) {
-        question.writeReply(out.clear().bool(records.isCurrent()), reply);
+        boolean isCurrent = records.isCurrent();
+        out.clear().bool(isCurrent).list(isCurrent ? records.unaccounted() : List.<String>of(), Writer::text);
+        question.writeReply(out, reply);
         ReplyParts.send(to, nonce, env.random().nextLong(), out);
     }
 }

@@ -359,6 +359,11 @@ class CellSurveyTest {
         }
 
         @Override
+        public List<String> unaccounted() {
+            return List.of();
+        }
+
+        @Override
         public long count(long roomId) {
             return crowds.getOrDefault(roomId, (long) seats.size());
         }

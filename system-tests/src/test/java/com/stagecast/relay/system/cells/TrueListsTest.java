@@ -113,6 +113,24 @@ class TrueListsTest {
     }
 
     @Test
+    void aHostThatIsCutFromItsCellWithItsBridgeIsNotTakenForDeadUntilItIs() {
+        List<Fan> fans = show.seat(10, ONE);
+        List<Node> host = List.of(
+                show.serverOf(fans.getFirst()), show.nodes(Role.BRIDGE, ONE).getFirst());
+        List<Node> rest =
+                show.nodes(ONE).stream().filter(node -> !host.contains(node)).toList();
+        host.forEach(node -> show.cut(node, rest));
+
+        assertCountedOrSilentFor(8 * SECOND, fans.size());
+        assertThat(fans).allMatch(Fan::hears);
+
+        show.inject(Kind.DESTROY, host);
+        show.runFor(6 * SECOND);
+        show.assertListsExactly(fans);
+        assertThat(counts().silentCells()).isEmpty();
+    }
+
+    @Test
     void aListenerStaysListedWhileItMovesToAServerThatCannotSaySo() {
         Fan fan = show.seat(1, ONE).getFirst();
         Node next = show.cluster.node(fan.machine.standby()).node();

@@ -1,0 +1,54 @@
+package com.stagecast.relay.system.cells;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.cells.Show.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A read is answered within 3 s, however its waits add up. */
+class SlowReadTest {
+    @Test
+    void aMemberThatIsLateToCatchUpWaitsLessForTheCells() {
+        Show show = new Show(Scale.of(3, 2, 100), 1);
+        String cursor = show.cluster.ok(new Read.ListPresence(ROOM, "")).cursor();
+        show.seat(3, "cell-2");
+        List<SimNode> members = show.cluster.nodes(Role.REGISTRY);
+        SimNode member = members.stream()
+                .filter(each -> !each.machine(Registry.class).isLeader())
+                .findFirst()
+                .orElseThrow();
+        List<Node> fellows = members.stream()
+                .filter(each -> each != member)
+                .map(SimNode::node)
+                .toList();
+        show.cut(member.node(), fellows);
+        List<Answer<Read.PresencePage>> answers = show.send(member, "", new Read.ListPresence(ROOM, cursor));
+        show.runFor(1500 * MS);
+
+        show.cut(member.node(), List.of());
+        hang(show, "cell-1");
+        show.runFor(700 * MS);
+        hang(show, "cell-3");
+        show.runFor(800 * MS);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
+    }
+
+    /** Its links stay up, so it is waited for. */
+    private static void hang(Show show, String cell) {
+        Conditions hung = new Conditions(0, 0, 0, false, false, false, Set.of(), 0, 30 * SECOND);
+        show.nodes(Role.DIRECTORY, cell).forEach(member -> show.cluster.fleet().impose(member, hung));
+    }
+}
