@@ -13,6 +13,10 @@ It then led alone, lacked the ten rooms, and acknowledged writes that the others
 
 **Cost.** While a group of one is being grown, its member does not restart until the newcomers answer or are taken out of the file. It counts each try as a fault, and `records status` shows it as silent.
 
-**Left.** An image that brings back the old cluster file too, or one of a member that has since been taken out of the group.
+**With the old cluster file too** it knows nobody to ask. `Solitude` notes where its log stood when it first started alone, which its later elections do not change. A leader, a candidate or a starting member
+whose log goes further shows that it is outgrown. It then refuses them, so that its higher term cannot pass for the longest log, and its node stops until it has the present file.
 
-**Test.** `LostDiskTest.aDiskFromWhenItsMemberWasAloneFoundsNoSecondGroup`.
+**Left.** What it acknowledges before anybody reaches it is lost, as is all that it takes if it has since been taken out of the group. Until then all that it sees is what a restarted group of one sees.
+`anImageWithItsOldClusterFileTakesNoWriteOutOfReach` is expected to fail.
+
+**Tests.** `LostDiskTest.aDiskFromWhenItsMemberWasAloneFoundsNoSecondGroup`, `anImageWithItsOldClusterFileStopsOnceItsGroupReachesIt`.

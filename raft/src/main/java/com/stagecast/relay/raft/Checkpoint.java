@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import org.apache.ratis.util.function.CheckedConsumer;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Impairment;
@@ -30,6 +31,9 @@ final class Checkpoint {
     private final LongSupplier clock;
 
     private final LongSupplier historyStart;
+    /** Takes an entry that the log of a leader or a candidate has reached, and may refuse its call. */
+    private final CheckedConsumer<TermIndex, IOException> onCaller;
+
     private final Impairment impairment;
     private final Acknowledgements acknowledgements;
     private final SnapshotIntake intake;
@@ -47,12 +51,14 @@ final class Checkpoint {
             Gate gate,
             LongSupplier clock,
             LongSupplier historyStart,
+            CheckedConsumer<TermIndex, IOException> onCaller,
             Impairment impairment,
             Snapshots snapshots,
             Consumer<Throwable> onFault) {
         this.gate = gate;
         this.clock = clock;
         this.historyStart = historyStart;
+        this.onCaller = onCaller;
         this.impairment = impairment;
         acknowledgements = new Acknowledgements(onFault);
         intake = new SnapshotIntake(snapshots, acknowledgements, impairment, onFault);
@@ -96,7 +102,7 @@ final class Checkpoint {
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
-        hear(request.getServerRequest(), request.getCandidateLastEntry().getIndex());
+        hear(request.getServerRequest(), request.getCandidateLastEntry().getIndex(), TermIndex.valueOf(request.getCandidateLastEntry()));
         checkVote(request);
         if (!request.getPreVote()) {
             // Ratis answers only once its own campaign has ended, which would wait for a member that is frozen.
@@ -126,7 +132,7 @@ final class Checkpoint {
                 call,
                 request.hasPreviousLog()
                         ? request.getPreviousLog().getIndex()
-                        : Turnover.startIn(request.getLeaderTerm()));
+                        : Turnover.startIn(request.getLeaderTerm()), TermIndex.valueOf(request.getLeaderTerm(), 0));
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
             synchronized (inbound) {
                 return acknowledgements.correct(
@@ -151,7 +157,7 @@ final class Checkpoint {
     InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer self) throws IOException {
         hear(
                 request.getServerRequest(),
-                request.getSnapshotChunk().getTermIndex().getIndex());
+                request.getSnapshotChunk().getTermIndex().getIndex(), TermIndex.valueOf(request.getLeaderTerm(), 0));
         if (request.getLeaderTerm() < gate.minimumTerm()) {
             throw new IOException("the sender no longer leads");
         }
@@ -165,11 +171,12 @@ final class Checkpoint {
     }
 
     /** A member of a history that was replaced must not learn this one's term, with which it could depose its leader. */
-    private void hear(RaftRpcRequestProto call, long callersIndex) throws IOException {
+    private void hear(RaftRpcRequestProto call, long callersIndex, TermIndex reached) throws IOException {
         impairment.beforeExchange(call.getRequestorId().toStringUtf8());
         if (Math.max(0, callersIndex) < historyStart.getAsLong()) {
             throw new IOException("the caller's records have been replaced");
         }
+        onCaller.accept(reached);
         if (!gate.hasFloor()) {
             throw new IOException("this member is waiting for " + gate.waitingFor());
         }

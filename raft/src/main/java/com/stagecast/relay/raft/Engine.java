@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.raft.store.Solitude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.wire.Reader;
@@ -87,6 +88,7 @@ final class Engine implements AutoCloseable {
     private final Proposals proposals;
     private final Setup setup;
     private final DataDirectory directory;
+    private final Solitude solitude;
     private final RaftServer server;
     private final RaftServer.Division division;
     private volatile long termAtStart = -1;
@@ -97,6 +99,7 @@ final class Engine implements AutoCloseable {
             boolean standsBy,
             GrpcTlsConfig tls,
             DataDirectory directory,
+            Solitude solitude,
             Replica replica,
             Proposals proposals,
             Consultations consultations,
@@ -104,6 +107,7 @@ final class Engine implements AutoCloseable {
             throws IOException {
         this.setup = setup;
         this.directory = directory;
+        this.solitude = solitude;
         this.gate = gate;
         this.consultations = consultations;
         this.proposals = proposals;
@@ -121,6 +125,8 @@ final class Engine implements AutoCloseable {
                         .addService(Call.serve(Map.of(
                                 Call.STANDING,
                                 this::answerCensus,
+                                Call.CENSUS,
+                                this::answerStarter,
                                 Call.VACANCY,
                                 this::answerIfLeaderless,
                                 Call.CANDIDACY,
@@ -140,7 +146,7 @@ final class Engine implements AutoCloseable {
                                 Call.BACKUP,
                                 _ -> backup.get()))));
         checkpoint = new Checkpoint(
-                gate, setup.clock(), applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
+                gate, setup.clock(), applier::historyStart, entry -> stopIfOutgrown(solitude.isOutgrownBy(entry)), setup.impairment(), directory.snapshots(), fault::complete);
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
         server = RaftServer.newBuilder()
@@ -341,6 +347,26 @@ final class Engine implements AutoCloseable {
         });
     }
 
+    /** An outgrown log may have the highest term, and must not pass for the longest. */
+    private CompletableFuture<byte[]> answerStarter(byte[] standing) {
+        return attempt(() -> {
+            Standing starter = Standing.read(standing);
+            setup.impairment().beforeExchange(starter.name());
+            stopIfOutgrown(solitude.isOutgrownBy(starter));
+            return CompletableFuture.completedFuture(standing().toBytes());
+        });
+    }
+
+    /** The node must stop, since its machine has applied what the group never will. */
+    private void stopIfOutgrown(boolean outgrown) throws IOException {
+        if (outgrown) {
+            IOException why = LoneStart.needsNewerFile(setup);
+            solitude.markOutgrown();
+            fault.complete(why);
+            throw why;
+        }
+    }
+
     private CompletableFuture<byte[]> answerIfLeaderless(byte[] asker) {
         return leaderLostInMs() == 0
                 ? answerCensus(asker)
@@ -362,8 +388,11 @@ final class Engine implements AutoCloseable {
 
     private CompletableFuture<byte[]> setMembers(byte[] request) {
         List<RaftPeer> members = peers(new Reader(request).list(Member::read));
-        return attempt(() -> server.setConfigurationAsync(new SetConfigurationRequest(
-                        ClientId.randomId(), server.getId(), setup.group().id(), 0, members)))
+        return attempt(() -> {
+                    solitude.end();
+                    return server.setConfigurationAsync(new SetConfigurationRequest(
+                        ClientId.randomId(), server.getId(), setup.group().id(), 0, members));
+                })
                 .thenCompose(reply -> reply.isSuccess()
                         ? CompletableFuture.completedFuture(new byte[0])
                         : CompletableFuture.failedFuture(reply.getException()));

@@ -1,19 +1,19 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.raft.store.UnusableDataException;
+import com.stagecast.relay.raft.store.Solitude;
 import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Call;
 import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.DataDirectory;
-import com.stagecast.relay.raft.store.Repair;
 import com.stagecast.relay.raft.store.Reseed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,12 +36,18 @@ final class LoneStart {
     private LoneStart() {}
 
     /** @throws IOException also if a member is silent, so that the start is tried again */
-    static Verdict check(Setup setup, DataDirectory directory, Repair.Contents disk, GrpcTlsConfig tls)
+    static Verdict check(Setup setup, DataDirectory directory, Solitude solitude, GrpcTlsConfig tls)
             throws IOException {
         List<Member> others = setup.seeds().stream()
                 .filter(member -> !member.name().equals(setup.name()))
                 .toList();
-        if (others.isEmpty() || !disk.members().equals(List.of(setup.name()))) {
+        if (solitude.isMarkedOutgrown() && !new Reseed(directory).isPending()) {
+            if (others.isEmpty()) {
+                throw needsNewerFile(setup);
+            }
+            return setAside(setup, directory);
+        }
+        if (others.isEmpty() || !solitude.isAlone()) {
             return Verdict.GO_ON;
         }
         List<Standing> answers;
@@ -49,14 +55,8 @@ final class LoneStart {
             answers = new CensusTaker(caller, setup.impairment(), others)
                     .ask(others, Call.STANDING, setup.name(), PATIENCE);
         }
-        if (answers.stream().anyMatch(other -> hasOutgrown(other, setup.name(), disk.last()))) {
-            Path aside = new Reseed(directory).setRecordsAside(System.currentTimeMillis());
-            LOG.warn(
-                    "{} has a disk from before {} grew, which is now in {}",
-                    setup.name(),
-                    setup.group().name(),
-                    aside);
-            return Verdict.OUTGROWN;
+        if (answers.stream().anyMatch(solitude::isOutgrownBy)) {
+            return setAside(setup, directory);
         }
         List<String> silent = others.stream()
                 .map(Member::name)
@@ -69,11 +69,15 @@ final class LoneStart {
         return answers.stream().anyMatch(other -> other.history().pending() != null) ? Verdict.STAND_BY : Verdict.GO_ON;
     }
 
-    /** A log of a later history is left to {@link Turnover}. */
-    private static boolean hasOutgrown(Standing other, String self, TermIndex ownLast) {
-        return other.last().compareTo(ownLast) > 0
-                && other.history().start() <= ownLast.getIndex()
-                && other.members().size() > 1
-                && other.members().stream().anyMatch(member -> member.name().equals(self));
+    private static Verdict setAside(Setup setup, DataDirectory directory) throws IOException {
+        Path aside = new Reseed(directory).setRecordsAside(System.currentTimeMillis());
+        LOG.warn("{} has a disk from before {} grew, which is now in {}", setup.name(), setup.group().name(), aside);
+        return Verdict.OUTGROWN;
+    }
+
+    /** It cannot be refilled meanwhile, since only the cluster file could tell it whom to ask what it has forgotten. */
+    static UnusableDataException needsNewerFile(Setup setup) {
+        return new UnusableDataException(setup.path() + " and the cluster file are from before " + setup.group().name()
+                + " grew. Copy the present cluster file here, and start the node again. What it wrote alone is then set aside");
     }
 }

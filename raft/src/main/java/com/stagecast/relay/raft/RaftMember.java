@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.raft.store.Solitude;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -166,15 +167,16 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             Repair.Contents disk = repair(directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
+            Solitude solitude = new Solitude(setup.name(), directory, disk);
             LoneStart.Verdict verdict =
-                    gate.isCaughtUp() ? LoneStart.Verdict.GO_ON : LoneStart.check(setup, directory, disk, tls);
+                    gate.isCaughtUp() ? LoneStart.Verdict.GO_ON : LoneStart.check(setup, directory, solitude, tls);
             if (verdict == LoneStart.Verdict.OUTGROWN) {
                 return Memory.NONE;
             }
             boolean standsBy = verdict == LoneStart.Verdict.STAND_BY;
             requireFreePort();
             try (Engine engine = new Engine(
-                    setup, gate, standsBy, tls, directory, state, proposals, consultations, () -> backup(state))) {
+                    setup, gate, standsBy, tls, directory, solitude, state, proposals, consultations, () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {
@@ -182,7 +184,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                             .run(() -> keys.current().equals(keysInForce) && !(standsBy && gate.hasFloor()));
                 }
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
-                    throw new IOException(engine.fault.join());
+                    Throwable fault = engine.fault.join();
+                    throw fault instanceof UnusableDataException lasting ? lasting : new IOException(fault);
                 }
                 if (closing.getCount() == 0) {
                     return Memory.NONE;

@@ -1,5 +1,9 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.raft.net.Member;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.KeySet;
@@ -176,6 +180,91 @@ class LostDiskTest {
             assertThat(group.electsSoon()).isFalse();
             assertThat(group.startAll().settledLines()).contains("first", "acknowledged");
         }
+    }
+
+    /** It is out of reach for two starts, so that its log has a higher term than the group's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anImageWithItsOldClusterFileStopsOnceItsGroupReachesIt(boolean othersRestart) throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            List<Member> oldFile = growAndPutTheImageBack(group);
+            if (othersRestart) {
+                group.stopAll();
+            }
+            group.isolate("m0");
+            TestGroup.await("it to lead", group.start("m0", oldFile)::leads);
+            group.stop("m0");
+            TestMember image = group.start("m0", oldFile);
+            TestGroup.await("it to lead", image::leads);
+            if (othersRestart) {
+                group.othersThan("m0").forEach(group::start);
+            }
+
+            group.reconnect("m0");
+            assertThat(image.member.failure().get(30, TimeUnit.SECONDS)).hasMessageContaining("present cluster file");
+            group.stop("m0");
+            assertThat(group.start("m0", oldFile).member.failure().get(30, TimeUnit.SECONDS))
+                    .hasMessageContaining("present cluster file");
+            group.stop("m0");
+            assertThat(group.startAll().settledLines()).contains("first", "acknowledged");
+        }
+    }
+
+    /** Nothing that it has or hears differs from a restart of a group that never grew. */
+    @Test
+    @KnownIssue("a second group")
+    void anImageWithItsOldClusterFileTakesNoWriteOutOfReach() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            List<Member> oldFile = growAndPutTheImageBack(group);
+            group.stopAll();
+            TestMember image = group.start("m0", oldFile);
+            TestGroup.await("it to lead or to stop", () -> image.leads() || image.member.failure().isDone());
+
+            assertThat(image.submit("forked").join()).as("a second group").isNotInstanceOf(Outcome.Applied.class);
+        }
+    }
+
+    @Test
+    void aMemberThatWasDownWhileItsGroupShrankToOneDoesNotStopThatOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("first");
+            group.stopAll();
+            group.startAll();
+            List<Member> grown = List.of(group.seeds.getFirst(), TestGroup.newMember("m1"), TestGroup.newMember("m2"));
+            group.seeds.addAll(grown.subList(1, 3));
+            group.othersThan("m0").forEach(group::start);
+            group.setMembers();
+            group.settledLines();
+            group.stop("m2");
+            group.seeds.retainAll(grown.subList(0, 1));
+            group.setMembers();
+            group.stopAll();
+            group.startAll().write("alone");
+
+            group.seeds.addAll(grown.subList(1, 3));
+            group.start("m2");
+            TestGroup.await("it to have been answered", () -> group.status().stream()
+                    .anyMatch(member -> member.news().contains("set-members")));
+
+            assertThat(group.write("last").lines()).contains("first", "alone");
+        }
+    }
+
+    /** Returns the cluster file of the image. Its member is left stopped. */
+    private static List<Member> growAndPutTheImageBack(TestGroup group) throws Exception {
+        List<Member> oldFile = List.copyOf(group.seeds);
+        group.write("first");
+        group.stopAll();
+        Disks.copy(group.disk("m0"), group.disk("old-m0"));
+        group.startAll();
+        group.seeds.addAll(List.of(TestGroup.newMember("m1"), TestGroup.newMember("m2")));
+        group.othersThan("m0").forEach(group::start);
+        group.setMembers();
+        group.write("acknowledged");
+        group.stop("m0");
+        group.write("meanwhile");
+        lose(group, "m0", Loss.ROLLED_BACK);
+        return oldFile;
     }
 
     /** Its voter may have restarted meanwhile, and have voted again. */

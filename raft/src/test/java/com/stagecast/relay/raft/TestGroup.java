@@ -82,10 +82,15 @@ final class TestGroup implements AutoCloseable {
     }
 
     TestMember start(String name) {
+        return start(name, seeds);
+    }
+
+    /** With a cluster file of its own. */
+    TestMember start(String name, List<Member> file) {
         Member self = seeds.get(names().indexOf(name));
         TestMember member = new TestMember(
                 self,
-                List.copyOf(seeds),
+                List.copyOf(file),
                 disk(name),
                 tuning,
                 peer -> isolated.contains(name) || isolated.contains(peer));
