@@ -8,9 +8,11 @@
 
 **Fix, in part.** `SpentKeys` keeps eight bytes of each key for 2,097,152 writes more. The leader logs a retry of one as a refusal, so old logs replay as they did.
 
-**Still open.** After that many, a retry is a new write again. A key is any text and carries no date, so finite memory cannot tell every old one from a new one.
-Refusing writes until keys have aged would cap the rate of all writes, and keys with a date would help only backends that change. `SpentKeysTest.knowsAKeyAfterAnyNumberOfOthers` is expected to fail.
+A key that holds its date, as a UUID of version 7 does, needs no such memory. Each block of keys notes when it was filled, and a key from before the oldest block is refused.
 
-**Cost.** Up to 17 MiB in each member and in its snapshot, which has one more part. Not measured.
+**Still open** for other keys, and not to be closed. After enough writes, two different sets of used keys leave the same finite state, so some key is either applied twice or refused unused.
+A Bloom filter would choose the second, and in time refuse nearly all. Refusing writes until keys have aged would cap the rate of all writes, and refusing undated keys would break every backend. `SpentKeysTest.knowsAKeyAfterAnyNumberOfOthers` is expected to fail.
 
-**Test.** `CellSurveyTest.appliesNoWriteAgainWhoseAnswerIsForgotten`.
+**Cost.** Up to 17 MiB in each member and in its snapshot, which has one more part. Not measured. A write whose dated key is over 10 s old goes through the log twice.
+
+**Test.** `CellSurveyTest.appliesNoWriteAgainWhoseAnswerIsForgotten` and `appliesNoWriteAgainWhoseDatedKeyIsForgotten`.

@@ -8,6 +8,6 @@
 
 **Fix.** `Stalls` notes when a member's log has had entries unsynced, or a leader's uncommitted, for 2 s without moving. Both checks then fail and say which it is. It holds for the registry too.
 
-**Cost.** An idle directory shows it up to 5 s later, at its next probe.
+**Cost.** An idle directory shows it up to 5 s later, at its next probe. The canary goes deaf only when it next joins, within 30 s.
 
 **Test.** `FailingDiskTest.saysWhoseDisksHangUntilTheyMoveAgain`.

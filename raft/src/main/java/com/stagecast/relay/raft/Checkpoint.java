@@ -1,6 +1,5 @@
 package com.stagecast.relay.raft;
 
-import org.apache.ratis.util.function.CheckedConsumer;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Impairment;
@@ -23,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.function.CheckedConsumer;
 
 /** Puts each of Raft's calls to the {@link Gate}. A call that it stops fails as if the member were down. */
 final class Checkpoint {
@@ -102,7 +102,10 @@ final class Checkpoint {
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
-        hear(request.getServerRequest(), request.getCandidateLastEntry().getIndex(), TermIndex.valueOf(request.getCandidateLastEntry()));
+        hear(
+                request.getServerRequest(),
+                request.getCandidateLastEntry().getIndex(),
+                TermIndex.valueOf(request.getCandidateLastEntry()));
         checkVote(request);
         if (!request.getPreVote()) {
             // Ratis answers only once its own campaign has ended, which would wait for a member that is frozen.
@@ -132,7 +135,8 @@ final class Checkpoint {
                 call,
                 request.hasPreviousLog()
                         ? request.getPreviousLog().getIndex()
-                        : Turnover.startIn(request.getLeaderTerm()), TermIndex.valueOf(request.getLeaderTerm(), 0));
+                        : Turnover.startIn(request.getLeaderTerm()),
+                TermIndex.valueOf(request.getLeaderTerm(), 0));
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
             synchronized (inbound) {
                 return acknowledgements.correct(
@@ -157,7 +161,8 @@ final class Checkpoint {
     InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer self) throws IOException {
         hear(
                 request.getServerRequest(),
-                request.getSnapshotChunk().getTermIndex().getIndex(), TermIndex.valueOf(request.getLeaderTerm(), 0));
+                request.getSnapshotChunk().getTermIndex().getIndex(),
+                TermIndex.valueOf(request.getLeaderTerm(), 0));
         if (request.getLeaderTerm() < gate.minimumTerm()) {
             throw new IOException("the sender no longer leads");
         }

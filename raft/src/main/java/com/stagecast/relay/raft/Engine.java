@@ -1,6 +1,5 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.raft.store.Solitude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.wire.Reader;
@@ -16,6 +15,7 @@ import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Snapshots;
+import com.stagecast.relay.raft.store.Solitude;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,7 +146,13 @@ final class Engine implements AutoCloseable {
                                 Call.BACKUP,
                                 _ -> backup.get()))));
         checkpoint = new Checkpoint(
-                gate, setup.clock(), applier::historyStart, entry -> stopIfOutgrown(solitude.isOutgrownBy(entry)), setup.impairment(), directory.snapshots(), fault::complete);
+                gate,
+                setup.clock(),
+                applier::historyStart,
+                entry -> stopIfOutgrown(solitude.isOutgrownBy(entry)),
+                setup.impairment(),
+                directory.snapshots(),
+                fault::complete);
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
         server = RaftServer.newBuilder()
@@ -391,7 +397,7 @@ final class Engine implements AutoCloseable {
         return attempt(() -> {
                     solitude.end();
                     return server.setConfigurationAsync(new SetConfigurationRequest(
-                        ClientId.randomId(), server.getId(), setup.group().id(), 0, members));
+                            ClientId.randomId(), server.getId(), setup.group().id(), 0, members));
                 })
                 .thenCompose(reply -> reply.isSuccess()
                         ? CompletableFuture.completedFuture(new byte[0])

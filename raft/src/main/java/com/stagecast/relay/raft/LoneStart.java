@@ -1,7 +1,5 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.raft.store.UnusableDataException;
-import com.stagecast.relay.raft.store.Solitude;
 import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Call;
@@ -9,6 +7,8 @@ import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.raft.store.Solitude;
+import com.stagecast.relay.raft.store.UnusableDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,13 +71,19 @@ final class LoneStart {
 
     private static Verdict setAside(Setup setup, DataDirectory directory) throws IOException {
         Path aside = new Reseed(directory).setRecordsAside(System.currentTimeMillis());
-        LOG.warn("{} has a disk from before {} grew, which is now in {}", setup.name(), setup.group().name(), aside);
+        LOG.warn(
+                "{} has a disk from before {} grew, which is now in {}",
+                setup.name(),
+                setup.group().name(),
+                aside);
         return Verdict.OUTGROWN;
     }
 
     /** It cannot be refilled meanwhile, since only the cluster file could tell it whom to ask what it has forgotten. */
     static UnusableDataException needsNewerFile(Setup setup) {
-        return new UnusableDataException(setup.path() + " and the cluster file are from before " + setup.group().name()
-                + " grew. Copy the present cluster file here, and start the node again. What it wrote alone is then set aside");
+        return new UnusableDataException(
+                setup.path() + " and the cluster file are from before "
+                        + setup.group().name()
+                        + " grew. Copy the present cluster file here, and start the node again. What it wrote alone is then set aside");
     }
 }

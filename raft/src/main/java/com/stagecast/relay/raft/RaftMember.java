@@ -1,6 +1,5 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.raft.store.Solitude;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -22,6 +21,7 @@ import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Repair;
 import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.raft.store.Solitude;
 import com.stagecast.relay.raft.store.UnusableDataException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -176,7 +176,16 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
             boolean standsBy = verdict == LoneStart.Verdict.STAND_BY;
             requireFreePort();
             try (Engine engine = new Engine(
-                    setup, gate, standsBy, tls, directory, solitude, state, proposals, consultations, () -> backup(state))) {
+                    setup,
+                    gate,
+                    standsBy,
+                    tls,
+                    directory,
+                    solitude,
+                    state,
+                    proposals,
+                    consultations,
+                    () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {

@@ -1,23 +1,23 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
-import com.stagecast.relay.raft.net.Member;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.raft.gate.Gate;
+import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostDiskTest {
     enum Loss {
@@ -218,7 +218,9 @@ class LostDiskTest {
             List<Member> oldFile = growAndPutTheImageBack(group);
             group.stopAll();
             TestMember image = group.start("m0", oldFile);
-            TestGroup.await("it to lead or to stop", () -> image.leads() || image.member.failure().isDone());
+            TestGroup.await(
+                    "it to lead or to stop",
+                    () -> image.leads() || image.member.failure().isDone());
 
             assertThat(image.submit("forked").join()).as("a second group").isNotInstanceOf(Outcome.Applied.class);
         }
@@ -243,8 +245,10 @@ class LostDiskTest {
 
             group.seeds.addAll(grown.subList(1, 3));
             group.start("m2");
-            TestGroup.await("it to have been answered", () -> group.status().stream()
-                    .anyMatch(member -> member.news().contains("set-members")));
+            TestGroup.await(
+                    "it to have been answered",
+                    () -> group.status().stream()
+                            .anyMatch(member -> member.news().contains("set-members")));
 
             assertThat(group.write("last").lines()).contains("first", "alone");
         }

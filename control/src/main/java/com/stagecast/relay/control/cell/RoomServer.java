@@ -10,7 +10,6 @@ import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
@@ -91,13 +90,13 @@ public final class RoomServer implements Machine, CellRecords {
         log = opener.open(directory);
         committer = new Committer(env, log);
         lookout = new Lookout(context, mesh, directory);
+        stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         desk = new Desk(
                 env,
                 directory,
                 committer,
                 lookout,
-                () -> Capacity.forAssignments(context.self(), context.heapBytes(), mesh.catalog()));
-        stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
+                () -> Headroom.of(context, mesh.catalog(), stewardship, directory.weight()));
         formerHolders = new FormerHolders(directory);
         upkeep = new Upkeep(
                 directory, mesh.catalog(), committer, lookout, server -> stewardship.isCutOff(VOICE_SERVERS, server));

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ public final class Stewardship {
     private final ReplicatedLog log;
     private final List<Duty> duties;
     private final Map<String, Report> reports = new TreeMap<>();
+    private final Map<String, Long> heaps = new TreeMap<>();
     private long lookAtNs;
     private long pollAtNs;
     private long handOverAtNs;
@@ -65,6 +67,13 @@ public final class Stewardship {
                 || (missed.size() < peers(duty).size() && missed.stream().noneMatch(peer -> isCutOff(duty, peer)));
     }
 
+    /** What each fellow's process may use, as far as it has ever said. Asking has them asked again. */
+    public Map<String, Long> heapsOfFellows() {
+        poll(context.env().nowNs());
+        heaps.keySet().removeIf(log.fellows()::lacks);
+        return Collections.unmodifiableMap(heaps);
+    }
+
     public long onTick(long now) {
         if (now < lookAtNs) {
             return lookAtNs;
@@ -87,9 +96,11 @@ public final class Stewardship {
         if (now >= pollAtNs) {
             pollAtNs = now + POLL_EVERY_NS;
             List<Reach> ours = reach();
-            log.fellows()
-                    .poll((fellow, bytes) ->
-                            reports.put(fellow, new Report(now, ours, new Reader(bytes).list(Reach::read))));
+            log.fellows().poll((fellow, bytes) -> {
+                Reader in = new Reader(bytes);
+                heaps.put(fellow, in.varint());
+                reports.put(fellow, new Report(now, ours, in.list(Reach::read)));
+            });
         }
     }
 
@@ -126,7 +137,10 @@ public final class Stewardship {
     }
 
     private byte[] report() {
-        return new Writer().list(reach(), (out, each) -> each.write(out)).toBytes();
+        return new Writer()
+                .varint(context.heapBytes())
+                .list(reach(), (out, each) -> each.write(out))
+                .toBytes();
     }
 
     private List<Reach> reach() {

@@ -12,16 +12,20 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.protocol.env.Env;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Keeps the admins of single rooms from using up what all rooms share. A room gets one more of anything only while it
- * has fewer than are left, so however many it asks for, as many remain for the others.
+ * Keeps the admins of single rooms from using up what all rooms share. A room gets one more of anything only while more are
+ * left than all rooms would hold if none had more than it. So one room takes at most half, and the n-th to take all that it can
+ * leaves one part in n + 1. The last sixteenth is for callers who may act for every room.
  */
 final class RoomShares {
+    private static final int RESERVED_ONE_IN = 16;
+
     private final Env env;
     private final Catalog catalog;
     private final Supplier<Capacity> least;
@@ -33,24 +37,24 @@ final class RoomShares {
     private final Pool diagnoses = new Pool(Diagnoses.MAX_OPEN);
 
     private static final class Pool {
-        private final Map<String, Integer> byRoom = new HashMap<>();
-        private int left;
+        private final Object2IntMap<String> byRoom = new Object2IntOpenHashMap<>();
+        private long left;
 
         Pool(int size) {
-            left = size;
+            left = unreserved(size);
         }
 
         boolean take(String room) {
-            if (byRoom.getOrDefault(room, 0) >= left) {
+            if (!mayHaveMore(byRoom.getOrDefault(room, 0), byRoom.values(), left)) {
                 return false;
             }
-            byRoom.merge(room, 1, Integer::sum);
+            byRoom.mergeInt(room, 1, Integer::sum);
             left--;
             return true;
         }
 
         void giveBack(String room) {
-            byRoom.computeIfPresent(room, (_, taken) -> taken == 1 ? null : taken - 1);
+            byRoom.computeIntIfPresent(room, (_, taken) -> taken == 1 ? null : taken - 1);
             left++;
         }
     }
@@ -84,7 +88,10 @@ final class RoomShares {
             Room room = catalog.room(removal.room());
             if (room != null
                     && catalog.removedParticipant(room.id(), removal.participant()) == null
-                    && catalog.removedParticipantCount(room.id()) >= removalsLeft(removal.participant())) {
+                    && !mayHaveMore(
+                            catalog.removedParticipantCount(room.id()),
+                            catalog.removedParticipantCounts(),
+                            removalsLeft(removal.participant()))) {
                 throw new RefusedException(
                         Problem.LIMIT_REACHED,
                         "this room has its share of the cluster's removals. A token that names no room can remove more");
@@ -95,7 +102,16 @@ final class RoomShares {
 
     private long removalsLeft(String participant) {
         return Math.min(
-                RoomRules.MAX_REMOVED_PARTICIPANTS - catalog.removedParticipantCount(),
-                (least.get().bytes() - catalog.weight()) / Weight.ofRemoval(participant));
+                unreserved(RoomRules.MAX_REMOVED_PARTICIPANTS) - catalog.removedParticipantCount(),
+                (unreserved(least.get().bytes()) - catalog.weight()) / Weight.ofRemoval(participant));
+    }
+
+    private static long unreserved(long limit) {
+        return limit - limit / RESERVED_ONE_IN;
+    }
+
+    private static boolean mayHaveMore(int own, IntCollection ofEachRoom, long left) {
+        return (long) own * ofEachRoom.size() < left
+                || ofEachRoom.intStream().mapToLong(each -> Math.min(each, own)).sum() < left;
     }
 }

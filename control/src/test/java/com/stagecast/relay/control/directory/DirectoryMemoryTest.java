@@ -11,6 +11,7 @@ import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -25,7 +26,9 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,14 +42,17 @@ class DirectoryMemoryTest {
     private final World world = new World(1);
     private final SigningKey clusterKey = SigningKey.generate(world.random());
     private final List<Long> verdicts = new ArrayList<>();
+    private final List<Supplier<byte[]>> reports = new ArrayList<>();
     private long tenure;
     private long answered;
 
     @ParameterizedTest
-    @CsvSource({"128, true", "512, false"})
-    void refusesNewcomersWhomItsHeapCannotHold(long heapMib, boolean fills) {
+    @CsvSource({"128, 512, true", "512, 512, false", "512, 128, true"})
+    void refusesNewcomersWhomItsHeapCannotHold(long heapMib, long followersMib, boolean fills) {
+        NodeContext follower = context(node(3, Role.DIRECTORY), followersMib << 20);
+        var _ = new RoomServer(follower, state -> new SoloLog(follower.env(), state, reports));
         NodeContext member = context(NODES.getFirst(), heapMib << 20);
-        ((SimProcess) member.env()).run(new RoomServer(member, state -> new SoloLog(member.env(), state)));
+        ((SimProcess) member.env()).run(new RoomServer(member, state -> new SoloLog(member.env(), state, reports)));
         NodeContext server = context(NODES.getLast(), Long.MAX_VALUE);
         Mesh mesh = ((SimProcess) server.env()).run(new Mesh(server, Role.VOICE));
         mesh.on(Topic.DIRECTORY, (_, in) -> onMessage(DirectoryMessage.read(in)));
@@ -102,7 +108,27 @@ class DirectoryMemoryTest {
         return new Node(name, List.of(role), "east", Lane.A, false, "", name, Address.ipv4(number, 7000), 10, 0);
     }
 
-    private record SoloLog(Env env, ReplicatedState state) implements ReplicatedLog {
+    /** The first of the reports is that of a follower, which is never sent anything. */
+    private record SoloLog(Env env, ReplicatedState state, List<Supplier<byte[]>> reports)
+            implements ReplicatedLog, Fellows {
+        @Override
+        public Fellows fellows() {
+            return this;
+        }
+
+        @Override
+        public void answerWith(Supplier<byte[]> report) {
+            reports.add(report);
+        }
+
+        @Override
+        public void poll(BiConsumer<String, byte[]> onReport) {
+            env.post(() -> onReport.accept("node-3", reports.getFirst().get()));
+        }
+
+        @Override
+        public void handOver(List<String> heirs) {}
+
         @Override
         public void submit(byte[] command, Consumer<Outcome> done) {
             env.post(() -> done.accept(new Outcome.Applied(state.apply(command))));

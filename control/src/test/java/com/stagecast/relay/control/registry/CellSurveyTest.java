@@ -267,6 +267,33 @@ class CellSurveyTest {
         assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
     }
 
+    @Test
+    void appliesNoWriteAgainWhoseDatedKeyIsForgotten() {
+        Write<RoomInfo> write = new Write.AssignCells("final", List.of("east"));
+        String key = datedKey();
+        assertThat(call(key, write)).isInstanceOf(Answer.Ok.class);
+        ok(new Write.AssignCells("final", List.of("west")));
+        long atMs = member.env().wallMs();
+        for (int n = 0; n < 2400; n++) {
+            int entry = n;
+            registryState.apply(Command.toLogEntry(IntStream.range(0, 1000)
+                    .<Command>mapToObj(each ->
+                            new Command.Call(1, new UUID(0, entry * 1000 + each), atMs, new Write.RevokeFloor("final")))
+                    .toList()));
+        }
+        world.runFor(70 * SECOND);
+
+        assertThat(call(key, write)).asString().contains("REQUEST_ID_REUSED");
+        assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
+        String unused = datedKey();
+        world.runFor(70 * SECOND);
+        assertThat(call(unused, write)).isInstanceOf(Answer.Ok.class);
+    }
+
+    private String datedKey() {
+        return new UUID(member.env().wallMs() << 16 | 0x7000, Long.MIN_VALUE).toString();
+    }
+
     private Read.PresencePage presence(String cursor) {
         return ok(new Read.ListPresence("final", cursor));
     }

@@ -3,6 +3,8 @@ package com.stagecast.relay.core.catalog;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntCollections;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -196,6 +198,11 @@ public final class Catalog {
 
     public int removedParticipantCount() {
         return removedParticipants.size();
+    }
+
+    /** For each room that has any. */
+    public IntCollection removedParticipantCounts() {
+        return IntCollections.unmodifiable(removalsByRoom.values());
     }
 
     public int removedParticipantCount(long room) {

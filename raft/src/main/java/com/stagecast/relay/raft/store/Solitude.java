@@ -34,7 +34,12 @@ public final class Solitude {
             since = TermIndex.valueOf(noted.getLong(), noted.getLong());
         } else {
             TermIndex last = disk.last();
-            Durable.write(note, ByteBuffer.allocate(BYTES).putLong(last.getTerm()).putLong(last.getIndex()).array());
+            Durable.write(
+                    note,
+                    ByteBuffer.allocate(BYTES)
+                            .putLong(last.getTerm())
+                            .putLong(last.getIndex())
+                            .array());
             since = last;
         }
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One node has next to no memory, so the cluster may hold only the least catalog that any may. */
@@ -130,6 +131,51 @@ class FullCatalogTest {
         callFor("mine", new Read.GetCounts("mine"), mine);
         cluster.world().runFor(SECOND);
         assertThat(mine).hasSize(20_001).last().isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void thirtyRoomsAdminsLeaveRemovalsForAnother() {
+        restart(cluster.nodes(Role.VOICE).getLast(), 0);
+        cluster.ok(new Write.CreateRoom("yours"));
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+        for (int greedy = 0; greedy < 30; greedy++) {
+            cluster.ok(new Write.CreateRoom("greedy-" + greedy));
+        }
+        for (int greedy = 0; greedy < 30; greedy++) {
+            String room = "greedy-" + greedy;
+            answers.clear();
+            for (int i = 0; answers.isEmpty() || answers.getLast() instanceof Answer.Ok; i++) {
+                callFor(room, new Write.RemoveParticipant(room, name(i)), answers);
+                cluster.world().runFor(greedy < 3 ? MS / 2 : 10 * MS);
+            }
+            cluster.world().runFor(SECOND / 5);
+        }
+
+        callFor("yours", new Write.RemoveParticipant("yours", name(0)), answers);
+        cluster.world().runFor(SECOND);
+        assertThat(answers.getLast()).isInstanceOf(Answer.Ok.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, true", "1500, false"})
+    void manyRoomsAdminsLeaveOpenCallsForAnotherOrElseForTheBackend(int rooms, boolean namesARoom) {
+        cluster.ok(new Write.CreateRoom("yours"));
+        List<Answer<Read.Counts>> yours = new ArrayList<>();
+        for (int greedy = 0; greedy < rooms; greedy++) {
+            for (int i = 0; i < 18_000 / rooms; i++) {
+                callFor("greedy-" + greedy, new Read.GetCounts("yours"), new ArrayList<>());
+            }
+        }
+        SimNode member = cluster.nodes(Role.REGISTRY).getFirst();
+        if (namesARoom) {
+            callFor("yours", new Read.GetCounts("yours"), yours);
+        } else {
+            member.process()
+                    .post(() -> member.machine(Registry.class).call("", new Read.GetCounts("yours"), yours::add));
+        }
+        cluster.world().runFor(3 * SECOND);
+
+        assertThat(yours).singleElement().isInstanceOf(Answer.Ok.class);
     }
 
     @Test

@@ -59,7 +59,7 @@ final class RecentWrites {
         while (byId.size() > KEPT || bytes > KEPT_BYTES) {
             Done oldest = byId.pollFirstEntry().getValue();
             bytes -= oldest.result.length;
-            spent.add(oldest.id);
+            spent.add(oldest.id, call.atMs());
         }
         return result;
     }

@@ -129,6 +129,11 @@ public final class RegistryState implements ReplicatedState {
         return hasAnswered(requestId) || recentWrites.spent.has(requestId);
     }
 
+    /** A request id that was first used after this time is known. */
+    public long forgetsUpToMs() {
+        return recentWrites.spent.forgetsUpToMs();
+    }
+
     /** A catalog version that has every write so far that {@linkplain Write#withdraws withdraws} nodes. */
     public long lastWithdrawal() {
         return lastWithdrawal;

@@ -18,15 +18,17 @@ final class SpentKeys {
     /** At least this many are known, in 16 MiB. */
     static final int KEPT = 32 * BLOCK;
 
-    /** Oldest first. Each is sorted, and never changes. */
+    /** Oldest first. Each is sorted, and never changes. After its digests comes the time of the write that filled it. */
     private final Deque<long[]> blocks = new ArrayDeque<>();
 
     private final LongSet newest = new LongOpenHashSet();
 
-    void add(UUID id) {
+    void add(UUID id, long nowMs) {
         newest.add(digest(id));
         if (newest.size() == BLOCK) {
-            blocks.add(sortedNewest());
+            long[] block = Arrays.copyOf(sortedNewest(), BLOCK + 1);
+            block[BLOCK] = nowMs;
+            blocks.add(block);
             newest.clear();
             if (blocks.size() > KEPT / BLOCK) {
                 blocks.remove();
@@ -36,7 +38,19 @@ final class SpentKeys {
 
     boolean has(UUID id) {
         long digest = digest(id);
-        return newest.contains(digest) || blocks.stream().anyMatch(block -> Arrays.binarySearch(block, digest) >= 0);
+        return newest.contains(digest)
+                || blocks.stream().anyMatch(block -> Arrays.binarySearch(block, 0, BLOCK, digest) >= 0);
+    }
+
+    /** A time by which every id had been used that is forgotten, or is next to be; 0 if there is none. */
+    long forgetsUpToMs() {
+        return blocks.size() < KEPT / BLOCK
+                ? 0
+                : blocks.stream()
+                        .filter(block -> block.length > BLOCK) // an older snapshot's have no time
+                        .mapToLong(block -> block[BLOCK])
+                        .findFirst()
+                        .orElse(0);
     }
 
     Snapshot snapshot() {

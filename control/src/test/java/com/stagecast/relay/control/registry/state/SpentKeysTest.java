@@ -2,7 +2,10 @@ package com.stagecast.relay.control.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.testing.KnownIssue;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -27,10 +30,25 @@ class SpentKeysTest {
         assertThat(keys.has(FIRST)).as("a key that was used").isTrue();
     }
 
+    @Test
+    void saysThroughASnapshotUpToWhenItForgets() throws IOException {
+        spendFirstAnd(SpentKeys.KEPT / 2);
+        assertThat(keys.forgetsUpToMs()).isZero();
+        for (int n = 0; n < SpentKeys.KEPT; n++) {
+            keys.add(new UUID(0, Integer.MAX_VALUE + (long) n), SpentKeys.KEPT + n);
+        }
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        keys.snapshot().writeTo(snapshot);
+        keys.restore(new Reader(snapshot.toByteArray()));
+
+        assertThat(keys.has(FIRST)).isFalse();
+        assertThat(keys.forgetsUpToMs()).isBetween((long) SpentKeys.KEPT, SpentKeys.KEPT * 17L / 16);
+    }
+
     private void spendFirstAnd(int others) {
-        keys.add(FIRST);
+        keys.add(FIRST, 1);
         for (int n = 0; n < others; n++) {
-            keys.add(new UUID(0, n));
+            keys.add(new UUID(0, n), 1 + n);
         }
     }
 }

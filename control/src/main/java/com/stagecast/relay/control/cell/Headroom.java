@@ -1,0 +1,27 @@
+package com.stagecast.relay.control.cell;
+
+import com.stagecast.relay.control.lead.Stewardship;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Capacity;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import java.util.Map;
+
+/** Every member holds every assignment, so a directory takes no more than its smallest member can. */
+final class Headroom {
+    private Headroom() {}
+
+    /** The most that the assignments may weigh. The others are asked only once half of what any member holds is used. */
+    static long of(NodeContext context, Catalog catalog, Stewardship stewardship, long weight) {
+        long least = Capacity.forAssignments(context.self(), context.heapBytes(), catalog);
+        if (weight > Capacity.forAssignments(context.self(), 0, catalog) / 2) {
+            for (Map.Entry<String, Long> heap : stewardship.heapsOfFellows().entrySet()) {
+                Node fellow = catalog.node(heap.getKey());
+                least = Math.min(
+                        least,
+                        Capacity.forAssignments(fellow == null ? context.self() : fellow, heap.getValue(), catalog));
+            }
+        }
+        return least;
+    }
+}
