@@ -40,7 +40,7 @@ public final class RtpPort implements Machine {
 
     /** A registration. A repeat gives it a new source, with the new token, and it stays the same session. */
     private static final class Input implements Session {
-        final OpusFilter filter;
+        final Senders senders;
         Source source;
         Caller caller;
         long heardNs;
@@ -48,7 +48,9 @@ public final class RtpPort implements Machine {
         Input(Source first, Caller caller, Env env) {
             source = first;
             this.caller = caller;
-            filter = new OpusFilter(this::send, this::skip, env.counters().dropped("ingest_not_audio"));
+            OpusFilter filter =
+                    new OpusFilter(this::send, this::skip, env.counters().dropped("ingest_not_audio"));
+            senders = new Senders(filter::offer);
         }
 
         void replaceSource(Source next, Caller itsCaller) {
@@ -138,11 +140,17 @@ public final class RtpPort implements Machine {
             }
             Input input = former != null ? former : new Input(source, caller, env);
             if (former != null) {
+                // Until the brokers hear that the new source has audio, the old one must keep a backup out.
+                timers.after(RtpStream.STOPPED_NS, former.source::close);
                 former.replaceSource(source, caller);
             }
             input.heardNs = env.nowNs();
             bySsrc.put(ssrc, input);
-            source.whenEnded(() -> bySsrc.remove(ssrc, input));
+            source.whenEnded(() -> {
+                if (input.source.equals(source)) {
+                    bySsrc.remove(ssrc, input);
+                }
+            });
             answerOnceWatched(caller, input, source.aired(), env.nowNs() + LONGEST_WATCH_NS);
         });
     }
@@ -176,7 +184,7 @@ public final class RtpPort implements Machine {
             if (input != null && !header.isRtcp()) {
                 input.heardNs = env.nowNs();
                 byte[] payload = header.withoutPadding(packet.raw(packet.remaining()));
-                input.filter.offer(new RtpPacket(header, payload, input.heardNs));
+                input.senders.offer(from, new RtpPacket(header, payload, input.heardNs));
             } else if (!header.isRtcp()) {
                 env.counters().dropped("rtp_unregistered_ssrc").increment();
             }

@@ -96,6 +96,13 @@ final class RtpStream {
                 || (aired.count() == highest && aired.mediaUs() != mediaUsOf(newest));
     }
 
+    /** Whether two packets are of one encoder's stream. */
+    static boolean areTwins(RtpPacket packet, RtpPacket earlier) {
+        long count = WRAP + earlier.header().sequence();
+        Aired known = new Aired(count, mediaUsOf(earlier), packet.arrivalNs() - earlier.arrivalNs());
+        return isTwin(packet, packet.header().indexNear(count), known);
+    }
+
     private static boolean isTwin(RtpPacket packet, long count, Aired aired) {
         long aheadUs = Opus.microsecondsOf(packet.header().timestamp() - (int) Opus.ticksOf(aired.mediaUs()));
         long ahead = count - aired.count();

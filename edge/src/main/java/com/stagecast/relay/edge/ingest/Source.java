@@ -29,6 +29,7 @@ public final class Source implements Session, SpeakerEvents {
     private @Nullable Consumer<Source> ready;
     private boolean hasLane;
     private boolean onAir;
+    private boolean retired;
     private boolean ended;
 
     record Owner(long room, String participant, Client client, Signer signer) {}
@@ -82,7 +83,9 @@ public final class Source implements Session, SpeakerEvents {
     /** Takes the place of a source of the same packets, and so knows which frames on air are its own. */
     void succeed(Source former) {
         stream = former.stream;
-        former.close();
+        speaker.succeed(former.speaker);
+        former.retired = true;
+        former.setOnAir(false);
         onFloor(speaker.grant());
     }
 
@@ -138,7 +141,7 @@ public final class Source implements Session, SpeakerEvents {
 
     @Override
     public void onFloor(long grant) {
-        setOnAir(grant != 0 && !stream.isWaiting() && !ended);
+        setOnAir(grant != 0 && !stream.isWaiting() && !retired && !ended);
         owner.client().onChanged();
     }
 

@@ -19,13 +19,18 @@ final class Backlog {
     }
 
     /** Sends the message, or drops it and returns false if the client has stalled. */
-    @SuppressWarnings("FutureReturnValueIgnored") // a failure reaches the pipeline, which closes the channel
     static boolean offer(Channel channel, WebSocketFrame message) {
         if (!channel.isWritable()) {
             message.release();
             return false;
         }
-        channel.writeAndFlush(message, channel.voidPromise());
+        insist(channel, message);
         return true;
+    }
+
+    /** For the few messages that are not said again soon, and so must wait for a client that has stalled. */
+    @SuppressWarnings("FutureReturnValueIgnored") // a failure reaches the pipeline, which closes the channel
+    static void insist(Channel channel, WebSocketFrame message) {
+        channel.writeAndFlush(message, channel.voidPromise());
     }
 }

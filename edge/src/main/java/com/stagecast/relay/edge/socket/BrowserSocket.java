@@ -200,6 +200,7 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     @Override
     public void onEnded(@Nullable Reason reason, int retryMs) {
+        boolean hadSession = session != null;
         session = null;
         String owner = sockets.signposts.ownerOf(credential);
         ObjectNode end = message("end")
@@ -208,13 +209,19 @@ final class BrowserSocket extends SocketHandler implements Client {
                         reason == null ? "connection_lost" : reason.name().toLowerCase(Locale.ROOT))
                 .put("retryMs", retryMs)
                 .put("elsewhere", owner != null ? owner : sockets.signposts.elsewhere(credential, reason));
-        Backlog.offer(channel(), text(end));
-        channel().close();
+        Backlog.insist(channel(), text(end));
+        if (hadSession) {
+            closeOnceRead(channel());
+        } else {
+            channel().close();
+        }
     }
 
     private void onRenewed(byte[] receipt, byte[] pass) {
         renewAtNs = sockets.env.nowNs() + Renewal.intervalMs(receipt) * Timing.MS;
-        Backlog.offer(channel(), text(message("receipt").put("receipt", Credential.encode(receipt, pass))));
+        if (session != null) {
+            Backlog.insist(channel(), text(message("receipt").put("receipt", Credential.encode(receipt, pass))));
+        }
     }
 
     private Channel channel() {

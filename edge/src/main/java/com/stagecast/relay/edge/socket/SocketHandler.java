@@ -5,7 +5,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.function.Consumer;
 
@@ -23,6 +25,7 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     final Sockets sockets;
 
+    private volatile boolean ended;
     private int messages;
     private int silentSeconds;
 
@@ -50,7 +53,7 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     @Override
     protected final void channelRead0(ChannelHandlerContext context, WebSocketFrame message) {
         boolean isPong = message instanceof PongWebSocketFrame;
-        silentSeconds = isPong ? silentSeconds : 0; // a browser answers pings for a page that is frozen
+        silentSeconds = isPong || ended ? silentSeconds : 0; // a browser answers pings for a page that is frozen
         if (++messages > MAX_MESSAGES_PER_SECOND) {
             counters.dropped("socket_too_fast").increment();
         } else if (isPong) {
@@ -64,6 +67,15 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         counters.dropped("socket_failed").increment();
         context.close();
+    }
+
+    /**
+     * Leaves the closing to the client, for as long as one may be silent. Closed here, the connection would be reset by
+     * the client's next word, and whatever still waited for it would be lost.
+     */
+    final void closeOnceRead(Channel channel) {
+        Backlog.insist(channel, new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+        ended = true;
     }
 
     private boolean tick(Channel channel, Consumer<Runnable> errands) {

@@ -186,16 +186,15 @@ final class SocketListener implements LocalListeners.Events, Session {
         return place;
     }
 
-    /** With a fresh ticket. It is never dropped for a slow client, since it is not said again for a minute or two. */
-    @SuppressWarnings("FutureReturnValueIgnored") // a failure reaches the pipeline, which closes the channel
+    /** With a fresh ticket. */
     private void nameStandby() {
         String url = standby == null ? null : sockets.signposts.urlOf(standby);
         if (url != null) {
             String ticket = new StandbyTicket(sockets.self.name(), handle().ticket()).encode();
-            channel.writeAndFlush(
+            Backlog.insist(
+                    channel,
                     BrowserSocket.text(
-                            BrowserSocket.message("standby").put("url", url).put("ticket", ticket)),
-                    channel.voidPromise());
+                            BrowserSocket.message("standby").put("url", url).put("ticket", ticket)));
         }
     }
 

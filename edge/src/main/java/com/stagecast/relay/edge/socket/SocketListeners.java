@@ -5,6 +5,7 @@ import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
@@ -33,6 +34,10 @@ final class SocketListeners implements Absences.Watcher {
 
     void standBy(String shown, Channel channel, Client client) {
         StandbyTicket ticket = StandbyTicket.parse(shown);
+        if (ticket.server().equals(sockets.self.name())) { // a proxy has led it back, and it would unseat itself
+            client.onEnded(Reason.WRONG_SERVER, 0);
+            return;
+        }
         new SocketListener(this, channel, client, ticket.server())
                 .apply(events -> sockets.voice.local().standBy(ticket.bytes(), events));
     }

@@ -84,7 +84,7 @@ public final class Door {
             return new Route.Unknown(catalog.whyNoRoom());
         }
         return locate.purpose() == Locate.Purpose.SPEAK
-                ? new Route.Brokers(broker(room, Lane.A), broker(room, Lane.B))
+                ? new Route.Brokers(broker(room, Lane.A), broker(room, Lane.B), doorsForASpeaker(room))
                 : seats(room, locate);
     }
 
@@ -134,11 +134,23 @@ public final class Door {
     private List<Route.Referral> refer(Room room, Locate locate) {
         int seen = Math.max(fromOutside.recent(room.id(), env.nowNs()), peers.listeners(room.id()));
         fromOutside.add(room.id());
+        boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
+        return map().refer(room, locate.preferredCell(), scatter, random);
+    }
+
+    /** The same for all of a room's speakers, and as many of each cell as of any other. */
+    private List<Address> doorsForASpeaker(Room room) {
+        List<Route.Referral> cells = map().refer(room, "", false, new SplittableRandom(room.id()));
+        return cells.stream()
+                .flatMap(each -> each.doors().stream().limit(Route.MAX_DOORS_FOR_A_SPEAKER / cells.size()))
+                .toList();
+    }
+
+    private CellMap map() {
         if (map == null) {
             map = new CellMap(catalog);
         }
-        boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
-        return map.refer(room, locate.preferredCell(), scatter, random);
+        return map;
     }
 
     private @Nullable Address broker(Room room, Lane lane) {

@@ -25,6 +25,9 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     /** Rises in each round in which it stands by and plays, and falls in the others. */
     byte roundsPlayed;
 
+    /** Whether the present drain has asked it to move. */
+    boolean wasAskedToMove;
+
     private final long issuedAtMs;
     private final long token;
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes

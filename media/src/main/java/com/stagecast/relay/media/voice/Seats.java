@@ -211,11 +211,14 @@ final class Seats {
             if (seat.state() == Seat.State.SEATED || seat.state() == Seat.State.STANDING_BY) {
                 visit(seat, leftMs <= 0, nowNs);
             }
-            if (seat.state() == Seat.State.SEATED && moves > 0) {
+            if (seat.state() == Seat.State.SEATED && (moves > 0 || seat.wasAskedToMove)) {
                 boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
-                if (leaveCell || drainByMs != 0) {
+                boolean asks = leaveCell || drainByMs != 0;
+                // Asking again is free, or those who cannot move would keep the rest from being asked.
+                moves -= asks && !seat.wasAskedToMove ? 1 : 0;
+                seat.wasAskedToMove = asks;
+                if (asks) {
                     seat.askToMove(leaveCell);
-                    moves--;
                 }
             }
             if (seat.state() != Seat.State.CLOSED) {

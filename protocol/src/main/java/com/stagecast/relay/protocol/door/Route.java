@@ -18,6 +18,7 @@ public sealed interface Route {
     int MAX_SERVERS = 3;
     int MAX_CELLS = 6;
     int MAX_DOORS_PER_CELL = 4;
+    int MAX_DOORS_FOR_A_SPEAKER = 12;
 
     /** One door is not believed for longer than this. */
     int LONGEST_WAIT_MS = 5000;
@@ -39,8 +40,12 @@ public sealed interface Route {
         }
     }
 
-    /** For a speaker. A lane's broker is null while its slot is vacant. */
-    record Brokers(@Nullable Address laneA, @Nullable Address laneB) implements Route {}
+    /**
+     * For a speaker. A lane's broker is null while its slot is vacant.
+     *
+     * @param doors others to ask, should those of the speaker's URL be gone
+     */
+    record Brokers(@Nullable Address laneA, @Nullable Address laneB, List<Address> doors) implements Route {}
 
     /** The door does not know the room, or its catalog has not caught up. */
     record Unknown(Reason reason) implements Route {}
@@ -53,6 +58,7 @@ public sealed interface Route {
         } else if (this instanceof Brokers brokers) {
             writeOptional(out.u8(2), brokers.laneA());
             writeOptional(out, brokers.laneB());
+            out.list(brokers.doors(), Writer::address);
         } else if (this instanceof Unknown unknown) {
             out.u8(3).choice(unknown.reason());
         }
@@ -66,7 +72,11 @@ public sealed interface Route {
         }
         return switch (in.u8()) {
             case 1 -> readSeats(in);
-            case 2 -> new Brokers(in.bool() ? in.address() : null, in.bool() ? in.address() : null);
+            case 2 ->
+                new Brokers(
+                        in.bool() ? in.address() : null,
+                        in.bool() ? in.address() : null,
+                        in.remaining() > 0 ? atMost(MAX_DOORS_FOR_A_SPEAKER, in.list(Reader::address)) : List.of());
             case 3 -> new Unknown(in.choice(Reason.values()));
             default -> throw new MalformedException("unknown kind of route");
         };

@@ -23,7 +23,7 @@ class RouteTest {
             new Route.Seats("one", null, List.of(V4, V6), List.of(new Route.Referral("two", List.of(V4)))),
             new Route.Seats("one", Reason.DRAINING, List.of(), List.of()),
             new Route.Seats("one", null, List.of(V4), List.of(), 1234),
-            new Route.Brokers(null, V6),
+            new Route.Brokers(null, V6, List.of()),
             new Route.Unknown(Reason.NO_SUCH_ROOM));
 
     @Test

@@ -190,6 +190,7 @@ public final class Locator {
             answerNs = env.nowNs() - current.askedNs.getOrDefault(from, current.startedNs);
             onSeats(current, from, seats);
         } else if (route instanceof Route.Brokers brokers && purpose == Locate.Purpose.SPEAK) {
+            learnedDoors = brokers.doors().isEmpty() ? learnedDoors : brokers.doors();
             stop();
             events.onBrokers(brokers.laneA(), brokers.laneB());
         }

@@ -107,6 +107,12 @@ public final class SpeakerMachine implements Machine {
         return place.aired();
     }
 
+    /** Takes the place of a twin in this process, which has been offered the frames so far. */
+    public void succeed(SpeakerMachine former) {
+        offeredNs = former.offeredNs;
+        holdsBack = former.holdsBack;
+    }
+
     /** For how long a twin could have been aired, and was not. */
     public long missedNs() {
         return place.missedNs();

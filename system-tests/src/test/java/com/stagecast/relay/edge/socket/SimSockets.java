@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -98,6 +99,11 @@ public final class SimSockets {
             silent = true;
         }
 
+        /** As when the client reads nothing, and what waits for it has filled the buffers. */
+        void setStalled(boolean stalled) {
+            channel.unsafe().outboundBuffer().setUserDefinedWritability(1, !stalled);
+        }
+
         void close() {
             left = true;
             var _ = channel.close();
@@ -124,6 +130,9 @@ public final class SimSockets {
             if (frame instanceof PingWebSocketFrame) {
                 PongWebSocketFrame pong = new PongWebSocketFrame(Unpooled.copiedBuffer(frame.content()));
                 cluster.world().after(roundTripNs, () -> receive(pong));
+                return;
+            } else if (frame instanceof CloseWebSocketFrame) {
+                var _ = channel.close();
                 return;
             } else if (!(frame instanceof TextWebSocketFrame)) {
                 events.onAudio(frame.content().getLong(frame.content().readerIndex() + Long.BYTES));

@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -49,7 +50,11 @@ final class Stage {
         boolean talking = true;
 
         Caster(String token, SpeakerOptions options) {
-            machine = device.run(new SpeakerMachine(device, cluster.relay(), token, options, this));
+            this(cluster.relay(), token, options);
+        }
+
+        Caster(Relay relay, String token, SpeakerOptions options) {
+            machine = device.run(new SpeakerMachine(device, relay, token, options, this));
             cluster.world().after(20 * MS - now() % (20 * MS), this::talk);
         }
 

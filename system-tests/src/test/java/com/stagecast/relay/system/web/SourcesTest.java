@@ -108,11 +108,30 @@ class SourcesTest {
     }
 
     @Test
-    void aBackupWithTheSameSsrcWaitsAndThenTakesOverAndSoDoesTheFirstAgain() {
+    void repeatingARegistrationLetsNoBackupIn() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1);
+        studio.run(1000);
+        studio.new Encoder('B', 2, 2);
+        long sinceNs = studio.now();
+
+        for (int i = 0; i < 40; i++) {
+            studio.run(i < 20 ? 313 : 7);
+            main.register();
+        }
+        studio.run(1000);
+
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("A");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(100);
+        assertThat(main.ended).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aBackupWithTheSameSsrcWaitsAndThenTakesOverAndSoDoesTheFirstAgain(int backupsServer) {
         Studio.Encoder main = studio.new Encoder('A', 1, 1234);
         studio.run(1000);
         long sinceNs = studio.now();
-        Studio.Encoder backup = studio.new Encoder('B', 2, 1234);
+        Studio.Encoder backup = studio.new Encoder('B', backupsServer, 1234);
         studio.run(2000);
         assertThat(studio.sourcesSince(sinceNs)).isEqualTo("A");
 

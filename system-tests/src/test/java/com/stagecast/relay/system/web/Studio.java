@@ -71,9 +71,13 @@ final class Studio {
             this.name = name;
             this.ssrc = ssrc;
             node = cluster.nodes(Role.VOICE).get(server).node();
-            edges.on(node).registerRtp(ssrc, token(), this);
+            register();
             restart();
             send();
+        }
+
+        void register() {
+            edges.on(node).registerRtp(ssrc, token(), this);
         }
 
         void restart() {
