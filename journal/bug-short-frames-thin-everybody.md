@@ -6,7 +6,7 @@
 
 **Cause.** Bundles were counted in frames, so such a room cost up to eight times the datagrams.
 
-**Fix.** Frames that make up 20 ms count as one, in bundles, in shedding and in the loss that a listener reports.
+**Fix.** Frames that make up 20 ms count as one, in bundles, in WHEP packets, in shedding and in the loss that a listener reports.
 
 **Cost.** Short frames wait up to 17.5 ms more for their datagram, even at an idle server.
 

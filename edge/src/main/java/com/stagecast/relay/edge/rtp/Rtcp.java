@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.rtp;
 
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -34,7 +35,13 @@ public record Rtcp(int ssrc, @Nullable Sent sent, List<Received> received) {
      * @param sinceReport how long ago that came, in 65,536ths of a second
      */
     public record Received(
-            int ssrc, int lostOf256, int lost, int highest, int jitterTicks, int lastReport, int sinceReport) {}
+            int ssrc, int lostOf256, int lost, int highest, int jitterTicks, int lastReport, int sinceReport) {
+        /** For the source, as this arrives. It is 0 until one of the source's own reports has got through. */
+        public long roundTripNs(long wallMs) {
+            int ticks = (int) (ntpOf(wallMs) >>> 16) - lastReport - sinceReport;
+            return lastReport == 0 ? 0 : (ticks * Timing.SECOND) >> 16;
+        }
+    }
 
     public static long ntpOf(long wallMs) {
         return ((wallMs / 1000 + SECONDS_FROM_1900_TO_1970) << 32) | ((wallMs % 1000 << 32) / 1000);

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.rtp.Rtcp;
+import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 
@@ -9,11 +10,16 @@ final class Losses {
     /** A repeat that arrives hides the loss from the next reports too, so one report counts for several. */
     private static final long MEMORY_NS = 30 * Timing.SECOND;
 
+    /** A path that loses more than one packet in this many is worse than a phone's is for long. */
+    private static final int STRAINED_ONE_IN = 10;
+
     private final Env env;
     private long sent;
     private long afterSkip;
     private long reported;
     private int lost;
+    private boolean losesMuch;
+    private boolean isSlow;
     private long lossyUntilNs = Long.MIN_VALUE;
 
     Losses(Env env) {
@@ -22,6 +28,11 @@ final class Losses {
 
     boolean isLossy(long nowNs) {
         return nowNs < lossyUntilNs;
+    }
+
+    /** Whether the last report showed heavy loss, or a round trip too long for audio. */
+    boolean isStrained() {
+        return losesMuch || isSlow;
     }
 
     void onSent(long index) {
@@ -36,9 +47,11 @@ final class Losses {
             long newlyLost = Math.clamp(report.lost() - lost, 0, highest - reported);
             env.counters().get("whep_reported_packets_total:due").add(highest - reported);
             env.counters().get("whep_reported_packets_total:lost").add(newlyLost);
+            losesMuch = newlyLost * STRAINED_ONE_IN > highest - reported;
             lossyUntilNs = newlyLost > 0 ? env.nowNs() + MEMORY_NS : lossyUntilNs;
         }
         reported = Math.min(highest, sent);
         lost = report.lost();
+        isSlow = report.roundTripNs(env.wallMs()) > LocalListeners.STRAINED_ROUND_TRIP_NS;
     }
 }

@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.OpusFrames;
+import com.stagecast.relay.media.voice.Pace;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -67,10 +68,10 @@ final class Packer {
         return new OpusFrames(configuration, frames).toPacket();
     }
 
-    /** Long frames are held no longer than usual ones. */
+    /** Long frames are held no longer than usual ones, and short ones take no more packets. */
     void add(Frame frame, int framesPerPacket, long nowNs) {
         long mostUs = Math.min(longestUs, Math.max(USUAL_FRAMES, framesPerPacket) * USUAL_FRAME_US);
-        int length = Math.clamp(mostUs / frame.durationUs(), 1, framesPerPacket);
+        int length = Math.clamp(mostUs / frame.durationUs(), 1, framesPerPacket * Pace.framesAsOne(frame.durationUs()));
         int configuration = length == 1 && open.isEmpty() ? NOT_OPUS : configurationOf(frame);
         if (!open.isEmpty() && !(configuration == openConfiguration && continues(frame))) {
             flush();

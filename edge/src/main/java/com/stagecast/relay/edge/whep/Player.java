@@ -168,8 +168,8 @@ final class Player implements Session, Connection.Events {
 
     @Override
     public void onPacket(Reader packet) {
-        if (track != null) {
-            track.onPacket(packet);
+        if (track != null && track.onPacket(packet)) {
+            admission.seat().setStrained(track.isStrained());
         }
     }
 

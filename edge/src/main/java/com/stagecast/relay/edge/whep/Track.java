@@ -84,6 +84,10 @@ final class Track {
         return !opened.isEmpty();
     }
 
+    boolean isStrained() {
+        return losses.isStrained();
+    }
+
     /** Returns when the next is due. */
     long reportIfDue() {
         if (reports.isDue()) {

@@ -74,6 +74,14 @@ class PackerTest {
         assertThat(runs).hasToString("[[0, 1]]");
     }
 
+    @Test
+    void shortFramesTakeNoMorePacketsThanUsualOnes() {
+        byte[] shortest = {(byte) 0xe0, 1, 2};
+        LongStream.range(0, 48).forEach(n -> add(new Frame(1, n, false, 2500 * n, 2500, 0, Lane.A, 1, shortest)));
+
+        assertThat(runs).extracting(List::size).containsExactly(24, 24);
+    }
+
     private Packer packer(long longestUs) {
         return new Packer(
                 0, longestUs, run -> runs.add(run.stream().map(Frame::sequence).toList()));

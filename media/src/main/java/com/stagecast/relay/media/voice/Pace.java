@@ -81,6 +81,7 @@ public final class Pace {
     private long roundNs;
     private boolean roundWasHeldUp;
     private long raisedNs;
+    private long loweredNs = Long.MIN_VALUE / 2;
     private long calmSinceNs;
     private long overrunNs = Long.MIN_VALUE / 2;
     private long allOverrunNs = Long.MIN_VALUE / 2;
@@ -206,7 +207,8 @@ public final class Pace {
         audioLoad += (cpu * share.next(elapsedNs) - audioLoad) * (double) elapsedNs / (2 * ROUND_NS);
         if (queueNs > USUAL_QUEUE_NS) {
             overruns.add(isCongested() ? 0 : 1);
-            overrunStep = nowNs - overrunNs > ROUND_NS ? step : overrunStep;
+            // Late reports of one queue say nothing against the steps that were taken to drain it.
+            overrunStep = !isCongested() || loweredNs > overrunNs ? step : overrunStep;
             overrunNs = nowNs;
         }
         int wanted = nowNs - raisedNs >= ROUND_NS ? wanted(queueNs) : step;
@@ -216,6 +218,7 @@ public final class Pace {
         } else if ((isLate(waitNs) && !sheds()) || queueNs > USUAL_QUEUE_NS || !wouldFitOneLower()) {
             calmSinceNs = nowNs;
         } else if (nowNs - calmSinceNs >= calmNeededNs()) {
+            loweredNs = nowNs;
             setStep(step - 1);
         }
         if (nowNs == raisedNs || nowNs - roundNs >= ROUND_NS) {

@@ -65,6 +65,17 @@ class PaceTest {
         assertThat(pace.isFull()).isTrue();
     }
 
+    @Test
+    void aLateReportOfAQueueThatHasDrainedDoesNotProlongTheShedding() {
+        queue(2000, 300);
+        queue(160, 0);
+        queue(20, 100);
+
+        queue(2000, 0);
+
+        assertThat(pace.sheds()).isFalse();
+    }
+
     private void queue(int forMs, int queueMs) {
         for (int ms = 0; ms < forMs; ms += 20) {
             nowNs += 20 * Timing.MS;
