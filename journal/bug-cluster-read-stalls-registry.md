@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in the suite, since only the time taken shows it. It was checked on real processes.
+**Test.** `CellSurveyTest.describesAClusterWithWork…`. It counts bytes allocated, not time: with four times the nodes, the old code took nine times as many.

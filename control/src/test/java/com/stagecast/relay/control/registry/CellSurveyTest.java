@@ -33,9 +33,11 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -292,6 +294,28 @@ class CellSurveyTest {
 
     private String datedKey() {
         return new UUID(member.env().wallMs() << 16 | 0x7000, Long.MIN_VALUE).toString();
+    }
+
+    /** Going through all nodes for each shows in what is allocated, which unlike the time taken is the same in every run. */
+    @Test
+    void describesAClusterWithWorkInProportionToItsNodes() {
+        long small = bytesToDescribeAfterAdding(100, 600);
+        long large = bytesToDescribeAfterAdding(600, 2100);
+
+        assertThat(large).isLessThan(6 * small);
+    }
+
+    private long bytesToDescribeAfterAdding(int first, int end) {
+        for (int n = first; n < end; n++) {
+            ok(new Write.PutNode(node(n, n % 2 == 0 ? Role.VOICE : Role.BRIDGE, "east", Lane.A)));
+        }
+        ((SimProcess) east.env).kill();
+        ((SimProcess) west.env).kill();
+        world.runFor(2 * SECOND);
+        ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = thread.getCurrentThreadAllocatedBytes();
+        ok(new Read.GetCluster());
+        return thread.getCurrentThreadAllocatedBytes() - before;
     }
 
     private Read.PresencePage presence(String cursor) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.door.Route;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +58,9 @@ public final class Placement {
         }
         List<Node> picked = new ArrayList<>(count);
         for (; picked.size() < count && !left.isEmpty(); width--) {
-            int among = Math.clamp(width, 1, left.size());
+            // Whoever gets to the last has found the others full: the room has outgrown what any door knew of it.
+            boolean isLastResort = picked.size() == Route.MAX_SERVERS - 1;
+            int among = isLastResort ? left.size() : Math.clamp(width, 1, left.size());
             picked.add(left.remove(draw(left.subList(0, among), random)).node());
         }
         return picked;

@@ -87,7 +87,8 @@ final class Admission {
             return 0;
         }
         pace.share.onRefusal();
-        if (seats.isFull() && roster.peers().hasSeatElsewhere()) {
+        if (seats.isFull()
+                && (roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1)) {
             return Guests.ELSEWHERE;
         }
         if (!seats.isFull()) {

@@ -206,7 +206,9 @@ final class Search implements Locator.Events {
         }
         if (line != null && line.isSentAway()) {
             hangUp();
-            onSetback.accept(Cause.OVERLOADED, false);
+            if (candidates.isEmpty()) {
+                onSetback.accept(Cause.OVERLOADED, false);
+            }
             dialNext(0);
         } else if (line != null && line.hasWaitedInVain(nowNs)) {
             hangUp();

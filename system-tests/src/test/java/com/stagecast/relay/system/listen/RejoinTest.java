@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,28 @@ class RejoinTest {
 
         show.run(1000);
         assertThat(show.listed()).isEqualTo(45);
+    }
+
+    /** Several in a row may lose that long at the dead server's door. These are spared it, so that the lull is exact. */
+    @Test
+    void aLullInTheRejoinsDoesNotEndThem() {
+        Show show = new Show(1, 2, 1);
+        List<Phone> before = show.seat(60, 20);
+        show.kill(show.serverOf(before.getFirst()));
+        before.forEach(phone -> phone.process.kill());
+        List<Address> liveDoors = show.nodes(Role.VOICE, 0).stream()
+                .filter(SimNode::isAlive)
+                .map(server -> server.node().addressOf(Role.VOICE))
+                .toList();
+        Relay relay = new Relay(liveDoors, show.cluster.relay().trust());
+
+        for (int n = 0; n < 12; n++) {
+            SimProcess phone = show.cluster.client();
+            phone.run(new ListenerMachine(phone, relay, show.token("fan" + n), ListenerOptions.DEFAULT, _ -> {}));
+            show.run(420);
+        }
+
+        assertThat(show.listed()).isEqualTo(60);
     }
 
     @Test
