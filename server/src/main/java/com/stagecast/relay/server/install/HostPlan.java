@@ -5,7 +5,10 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Layout;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Deals a cluster's roles over a list of hosts: one process for each role, and no two that back each other together. */
@@ -33,25 +36,35 @@ public final class HostPlan {
         }
         Layout layout = new Layout(firstPort, seats);
         List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());
+        Map<InetAddress, Lane> laneOfBridge = new HashMap<>();
         for (int cell = 0; cell < cells; cell++) {
             List<InetAddress> own = IntStream.iterate(cell, i -> i < cellHosts.size(), i -> i + cells)
                     .mapToObj(cellHosts::get)
                     .toList();
             addCell(layout, "cell-" + (cell + 1), own);
+            laneOfBridge.put(own.get(0), Layout.lane(0));
+            laneOfBridge.put(own.get(1), Layout.lane(1));
         }
         int members = hosts.size() >= 5 ? 5 : Math.min(hosts.size(), 3);
-        addCore(layout, hosts, members, Math.min(hosts.size(), apart == 5 ? 4 : 3));
+        for (int i = 0; i < members; i++) {
+            layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
+        }
+        addBrokers(layout, hosts, Math.min(hosts.size(), apart == 5 ? 4 : 3), laneOfBridge);
         return layout.nodes();
     }
 
-    private static void addCore(Layout layout, List<InetAddress> hosts, int members, int brokers) {
-        for (int i = 0; i < hosts.size(); i++) {
-            if (i < members) {
-                layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
-            }
-            if (i < brokers) {
-                layout.add("broker-" + (i + 1), hosts.get(i), "", Layout.lane(i), i >= 2, List.of(Role.BROKER));
-            }
+    /** A host with one lane's broker and the other's bridge would take both lanes from its cell. */
+    private static void addBrokers(
+            Layout layout, List<InetAddress> hosts, int count, Map<InetAddress, Lane> laneOfBridge) {
+        List<InetAddress> free = new ArrayList<>(hosts);
+        for (int i = 0; i < count; i++) {
+            Lane lane = Layout.lane(i);
+            InetAddress host = free.stream()
+                    .filter(each -> laneOfBridge.getOrDefault(each, lane) == lane)
+                    .findFirst()
+                    .orElseThrow();
+            free.remove(host);
+            layout.add("broker-" + (i + 1), host, "", lane, i >= 2, List.of(Role.BROKER));
         }
     }
 

@@ -2,7 +2,9 @@ package com.stagecast.relay.server.install;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.catalog.Node;
@@ -26,6 +28,20 @@ class HostPlanTest {
                             .doesNotHaveDuplicates();
                 }
                 assertThat(members(nodes, Role.REGISTRY)).hasSize(hosts >= 5 ? 5 : Math.min(hosts, 3));
+            }
+        }
+    }
+
+    @Test
+    void noHostIsOnBothLanes() {
+        for (int cells = 1; cells <= 6; cells++) {
+            for (int hosts = 2 * cells; hosts < 40; hosts++) {
+                List<Node> nodes = plan(hosts, cells).seeds();
+                assertThat(nodes.stream()
+                                .filter(node -> node.has(Role.BROKER) || node.has(Role.BRIDGE))
+                                .collect(groupingBy(Node::machine, mapping(Node::lane, toSet()))))
+                        .as("%d cells on %d hosts", cells, hosts)
+                        .allSatisfy((_, lanes) -> assertThat(lanes).hasSize(1));
             }
         }
     }
