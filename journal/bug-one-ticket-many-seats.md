@@ -10,8 +10,11 @@
 A standby that has played for 2 s, and still hears from its listener, makes a claim that ends no other session, so its listener is listed and counted.
 
 **What is left.** A ticket must open any server with no control node. So a client that shares one can still have several devices hear, by covers or by taking seats afresh every 10 s; the participant is then listed, once.
-One that opens a new standby every 2 s stays unlisted until its ticket lapses.
+Ending a long cover would silence a listener whose own server it does not hear, and one shared token gets the same by joining in other cells.
+
+**A new standby every 2 s** still heard unlisted. Now a standby that its listener has play, or resend, also asks the directory at once whether any server holds that seat, and claims it if none does.
+The question goes with the next heartbeat and skips the log, so a passing cover costs a look-up and no commit. A standby that starts by itself does not ask: half a cell's would, in the middle of a stampede.
 
 **Cost.** Two more entries in a batch for each long cover. Not measured.
 
-**Test.** `OneSeatTest`.
+**Test.** `OneSeatTest`. `aTicketLetsOnlyOneDeviceHear` is expected to fail.

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.cell;
 
+import com.stagecast.relay.control.directory.Assignment;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.directory.Tenure;
@@ -56,6 +57,8 @@ final class Desk {
             case DirectoryMessage.Heartbeat _ -> onHeartbeat(server);
             case DirectoryMessage.Open(long nonce) -> onOpen(server, nonce);
             case DirectoryMessage.Batch batch -> onBatch(server, batch);
+            case DirectoryMessage.Covers(List<Seat.At> seats) ->
+                tell(server, seats.stream().filter(this::isUnheld).toList(), DirectoryMessage.Unheld::new);
             default -> throw new MalformedException("not a message for a directory");
         }
     }
@@ -86,6 +89,12 @@ final class Desk {
         } else if (oldest.equals(oldestNotices.put(server.node(), oldest))) {
             tell(server, tenure.replaced(REMINDERS), DirectoryMessage.Replaced::new);
         }
+    }
+
+    private boolean isUnheld(Seat.At covered) {
+        Assignment found =
+                directory.assignment(covered.seat().room(), covered.seat().participant());
+        return found == null || found.holders().isEmpty() || found.settled() != covered.generation();
     }
 
     private void onOpen(Link server, long nonce) {

@@ -68,6 +68,12 @@ public sealed interface DirectoryMessage {
     /** Seats of this server whose listeners took the same assignment to another long ago. */
     record Moved(List<Seat.At> seats) implements DirectoryMessage {}
 
+    /** Standbys of this server have been asked to play. Nearly all their listeners have a seat, so it skips the log. */
+    record Covers(List<Seat.At> seats) implements DirectoryMessage {}
+
+    /** Those of some {@link Covers} whose seat no server holds. */
+    record Unheld(List<Seat.At> seats) implements DirectoryMessage {}
+
     /** Asks a bridge about a voice server that a member does not hear. */
     record Missing(String server) implements DirectoryMessage {}
 
@@ -96,6 +102,8 @@ public sealed interface DirectoryMessage {
             case Replaced(List<Seat.At> winners) -> out.u8(8).list(winners, (to, seat) -> seat.write(to));
             case Contested(List<Seat.At> bids) -> out.u8(11).list(bids, (to, seat) -> seat.write(to));
             case Moved(List<Seat.At> seats) -> out.u8(12).list(seats, (to, seat) -> seat.write(to));
+            case Covers(List<Seat.At> seats) -> out.u8(13).list(seats, (to, seat) -> seat.write(to));
+            case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
             case Missing(String server) -> out.u8(9).text(server);
             case Sighting(String server, boolean seen) ->
                 out.u8(10).text(server).bool(seen);
@@ -116,6 +124,8 @@ public sealed interface DirectoryMessage {
             case 10 -> new Sighting(in.text(), in.bool());
             case 11 -> new Contested(in.list(Seat.At::read));
             case 12 -> new Moved(in.list(Seat.At::read));
+            case 13 -> new Covers(in.list(Seat.At::read));
+            case 14 -> new Unheld(in.list(Seat.At::read));
             default -> throw new MalformedException("unknown directory message");
         };
     }

@@ -105,6 +105,7 @@ final class SocketListener implements LocalListeners.Events, Session {
             coveredNs = nowNs;
             sockets.env.counters().get("covers_total").increment();
             place.section().cover(place.member());
+            handle().onCover();
         } else if (order.startsWith(SHOW) && nowNs - shownNs >= AGAIN_AFTER_NS) {
             shownNs = nowNs;
             handle().show(StandbyTicket.parse(order.substring(SHOW.length())).bytes());
@@ -118,6 +119,7 @@ final class SocketListener implements LocalListeners.Events, Session {
         client.onOpened(this, "");
         if (place != null && sockets.voice.absences().isAbsent(behind)) {
             entered.section().onAbsent(behind, Long.MIN_VALUE);
+            handle().onCover();
         }
     }
 

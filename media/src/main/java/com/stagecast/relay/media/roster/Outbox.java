@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,7 @@ final class Outbox {
     /** The earliest of those times in each unanswered batch that has any. */
     private final Map<Long, Long> movedInNsByBatch = new HashMap<>();
 
+    private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
     private final Deque<Batch> unanswered = new ArrayDeque<>();
     private final Map<Long, List<Long>> earlyAnswers = new HashMap<>();
     private final Writer out = new Writer();
@@ -82,6 +85,8 @@ final class Outbox {
 
         void onMoved(Seat.At seat);
 
+        void onUnheld(Seat.At covered);
+
         /** Whoever moved to another server of the cell before this time is on record there. */
         void onAllRecorded(long upToNs);
     }
@@ -112,6 +117,10 @@ final class Outbox {
         movedInNs.putIfAbsent(seat, env.nowNs());
     }
 
+    void onCover(Seat.At seat) {
+        covers.add(seat);
+    }
+
     void onMessage(Link from, DirectoryMessage message) {
         switch (message) {
             case DirectoryMessage.Leading(long recorded, long recordedUs) -> {
@@ -128,6 +137,7 @@ final class Outbox {
             case DirectoryMessage.Replaced(List<Seat.At> winners) -> winners.forEach(seats::onReplaced);
             case DirectoryMessage.Contested(List<Seat.At> bids) -> bids.forEach(seats::onContested);
             case DirectoryMessage.Moved(List<Seat.At> moved) -> moved.forEach(seats::onMoved);
+            case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(seats::onUnheld);
             default -> env.counters().dropped("stale_directory_message").increment();
         }
     }
@@ -148,6 +158,8 @@ final class Outbox {
                             recordedNs(now) / 1000)
                     .write(out);
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
+            DirectoryMessage.inParts(List.copyOf(covers)).forEach(part -> send(new DirectoryMessage.Covers(part)));
+            covers.clear();
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());
             env.counters().get("directory_claims").set(toldClaimed);

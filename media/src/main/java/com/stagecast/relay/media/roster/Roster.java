@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class Roster {
     private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
     private final SequencedMap<Claim, Long> leftAtNs = new LinkedHashMap<>();
     private List<Claim> toSign = new ArrayList<>();
+    private Consumer<Seat.At> onUnheld = _ -> {};
     private int signing;
     private long fedUntilNs = Long.MAX_VALUE;
 
@@ -96,6 +98,11 @@ public final class Roster {
                 claims.on(moved.seat()).stream()
                         .filter(claim -> claim.state == Claim.State.HELD && claim.generation == moved.generation())
                         .forEach(claim -> claim.holder.onMoved());
+            }
+
+            @Override
+            public void onUnheld(Seat.At covered) {
+                onUnheld.accept(covered);
             }
 
             @Override
@@ -155,6 +162,18 @@ public final class Roster {
         claim.isBid = true;
         claim.takesSeat = false;
         return moveIn(claim);
+    }
+
+    /** Asks whether any server holds the seat of somebody to whom a standby plays. Only a no is answered. */
+    public void checkCover(Seat.At covered) {
+        if (!isCanary(covered.seat())) {
+            outbox.onCover(covered);
+        }
+    }
+
+    /** Says who hears that answer. */
+    public void setOnUnheld(Consumer<Seat.At> hearer) {
+        onUnheld = hearer;
     }
 
     /** Whether the directory has had a leader lately, so that a join can expect to commit. */

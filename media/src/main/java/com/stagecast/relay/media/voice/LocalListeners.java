@@ -77,6 +77,9 @@ public final class LocalListeners {
         /** Prolongs a standby, if this is a newer ticket of the same seat. */
         void show(byte[] ticket);
 
+        /** A standby has begun to play at its listener's wish. */
+        void onCover();
+
         /** Turns a standby into the seat, which is then announced. */
         void takeOver();
     }
@@ -186,6 +189,13 @@ public final class LocalListeners {
         public void setStrained(boolean strained) {
             if (seat != null) {
                 seats.setStrained(seat, strained);
+            }
+        }
+
+        @Override
+        public void onCover() {
+            if (seat != null) {
+                seats.onCover(seat);
             }
         }
 

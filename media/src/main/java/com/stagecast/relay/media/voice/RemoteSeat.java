@@ -96,6 +96,9 @@ final class RemoteSeat extends Seat {
         } else if (plays()) {
             catchUp(Mark.FIRST, Mark.LAST, nowNs);
         }
+        if (plays()) {
+            seats().onCover(this);
+        }
     }
 
     /** One whom its server has forgotten is played to for long enough to take a seat here. */
@@ -124,6 +127,14 @@ final class RemoteSeat extends Seat {
     }
 
     void onRequest(Address from, Request request, long nowNs) {
+        boolean played = plays();
+        serve(from, request, nowNs);
+        if (plays() ? !played : request instanceof Request.Resend) {
+            seats().onCover(this);
+        }
+    }
+
+    private void serve(Address from, Request request, long nowNs) {
         if (request instanceof Request.Leave) {
             seats().close(this, null);
         } else if (state() == State.JOINING) {

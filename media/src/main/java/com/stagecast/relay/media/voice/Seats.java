@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
@@ -55,6 +56,7 @@ final class Seats {
         this.audiences = audiences;
         this.roster = roster;
         this.rules = rules;
+        roster.setOnUnheld(this::onUnheld);
         deadAir = new DeadAir(env.counters(), audiences, roster.peers());
         byState[Seat.State.JOINING.ordinal()] = env.counters().get("joining");
         byState[Seat.State.SEATED.ordinal()] = env.counters().get("listeners");
@@ -144,6 +146,15 @@ final class Seats {
         seat.claim = roster.resume(seat.audience.room, seat.participant, seat.generation, seat);
         setState(seat, Seat.State.SEATED);
         env.counters().get("takeovers_total").add(weight(seat));
+    }
+
+    /** A listener has had its standby send it audio, and may have no seat by which it is listed. */
+    void onCover(Seat seat) {
+        if (seat.state() == Seat.State.STANDING_BY && seat.claim == null) {
+            roster.checkCover(seat.pass().assignment());
+        } else if (seat.state() == Seat.State.STANDING_BY) {
+            seat.roundsPlayed = ROUNDS_TO_LIST_A_STANDBY;
+        }
     }
 
     /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
@@ -251,6 +262,14 @@ final class Seats {
             claimAsStandby(seat);
         } else if (seat.roundsPlayed == 0) {
             unclaim(seat);
+        }
+    }
+
+    private void onUnheld(At covered) {
+        Audience audience = audiences.find(covered.seat().room());
+        Seat seat = audience == null ? null : audience.seats.get(covered.seat().participant());
+        if (seat != null && seat.claim == null && seat.generation == covered.generation()) {
+            claimAsStandby(seat);
         }
     }
 

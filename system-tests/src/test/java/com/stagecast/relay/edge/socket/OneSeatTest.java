@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +72,43 @@ class OneSeatTest {
 
         run(8);
         assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void somebodyWhoOpensANewStandbyEverySecondIsListedAllTheSame() {
+        first.close();
+        run(1);
+        SimSockets.Line last = null;
+        for (int turn = 0; turn < 8; turn++) {
+            SimSockets.Line standby = sockets.standBy(name(1 + turn % 2), tickets.getFirst(), device);
+            cluster.world().runFor(100 * MS);
+            standby.say("!cover");
+            if (last != null) {
+                last.close();
+            }
+            last = standby;
+            cluster.world().runFor(300 * MS);
+            assertThat(listed()).hasSize(1);
+            cluster.world().runFor(600 * MS);
+        }
+    }
+
+    @Test
+    @KnownIssue("devices that hear on one ticket")
+    void aTicketLetsOnlyOneDeviceHear() {
+        List<String> ends = new ArrayList<>();
+        SimSockets.Line second = sockets.standBy(name(1), tickets.getFirst(), new SimSockets.Events() {
+            @Override
+            public void onText(SimSockets.Line from, JsonNode message) {
+                ends.add(message.path("type").asText());
+            }
+
+            @Override
+            public void onAudio(long sequence) {}
+        });
+        cover(second, 20);
+
+        assertThat(ends).as("devices that hear on one ticket").containsAnyOf("end", "closed");
     }
 
     private void cover(SimSockets.Line standby, int seconds) {
