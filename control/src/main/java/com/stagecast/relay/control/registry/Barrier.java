@@ -113,7 +113,16 @@ final class Barrier {
 
     /** Calls back once the room's brokers carry nothing without having this member's present catalog. */
     void awaitBrokers(Room room, long giveUpAtNs, Runnable passed) {
-        Fence fence = new Fence(catalog.version(), room.id(), room.name(), List.of(room.slotA(), room.slotB()), true);
+        awaitBrokers(room, List.of(room.slotA(), room.slotB()), giveUpAtNs, passed);
+    }
+
+    /** The same for every slot's broker. */
+    void awaitAllBrokers(Room room, long giveUpAtNs, Runnable passed) {
+        awaitBrokers(room, catalog.slots().stream().map(Slot::id).toList(), giveUpAtNs, passed);
+    }
+
+    private void awaitBrokers(Room room, List<Integer> slots, long giveUpAtNs, Runnable passed) {
+        Fence fence = new Fence(catalog.version(), room.id(), room.name(), slots, true);
         errands.computeIfAbsent(fence.version(), _ -> new ArrayList<>(1))
                 .add(new Errand(new Confirmation(mesh, fence), giveUpAtNs, passed));
         wake();

@@ -225,15 +225,25 @@ final class Calls {
         switch (result) {
             case Result.Refused(Problem problem, String message) -> finish(call, new Answer.Failed<>(problem, message));
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
-            case Result.RoomIs(Room room) -> answerOnceItHolds(call, room);
+            case Result.RoomIs(Room room) -> {
+                if (writeOf(call) instanceof Write.CreateRoom && endedNames.isUnconfirmed(room.name())) {
+                    // A lane's only voter may be away, and then the brokers' word will do.
+                    long version = state.catalog().version();
+                    barrier.awaitAllBrokers(
+                            room, call.deadlineNs, () -> endedNames.onBrokersReached(room.name(), version));
+                }
+                answerOnceItHolds(call, room);
+            }
         }
+    }
+
+    private static Write<?> writeOf(Open call) {
+        return (call.command instanceof Command.Refuse refusal ? refusal.call() : (Command.Call) call.command).write();
     }
 
     private void answerOnceItHolds(Open call, Room room) {
         Floor floor = room.floor();
-        Command.Call asked =
-                call.command instanceof Command.Refuse refusal ? refusal.call() : (Command.Call) call.command;
-        switch (asked.write()) {
+        switch (writeOf(call)) {
             case Write.EndRoom _ -> awaitBrokers(new AtBarrier(call, room, Long.MAX_VALUE));
             case Write.RemoveParticipant _ -> awaitBrokers(new AtBarrier(call, room, floor.grant()));
             case Write.CreateRoom _ when endedNames.isInDoubt(room.name()) -> namesakes.add(new Namesake(call, room));
@@ -259,6 +269,7 @@ final class Calls {
      * has, since their votes then tell the brokers. Before that, losing the registry would leave the new holder unheard.
      */
     void onProgress() {
+        endedNames.onProgress(() -> Math.min(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B)));
         if (atBarrier.isEmpty()) {
             return;
         }

@@ -88,7 +88,7 @@ public final class Registry implements Machine, Operations {
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         Judge judge = new Judge(env, mesh.clock(), state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
-                env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed()), this::offer);
+                env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed(), state), this::offer);
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
         enrolment = new Enrolment(context, mesh, calls, this);
         diagnoses = new Diagnoses(env, mesh);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the brokers' {@link Census} says. Every member hears them, so a new leader has them at hand. A speaker is lost
- * only when a broker of their room goes on calling the roll without them, never because the calls have stopped.
+ * only when each broker of their room goes on calling the roll without them, never because the calls have stopped.
  */
 final class Rolls {
     /** With each roll call. The rest wait for the next, so that a crowd of speakers holds up no caller's write. */
@@ -92,7 +92,8 @@ final class Rolls {
                 Speaker speaker = new Speaker(room, participant);
                 boolean fits = sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker);
                 Room known = catalog.room(room);
-                if (known != null && known.floor().isHeldBy(participant)) {
+                boolean holds = known != null && known.floor().isHeldBy(participant);
+                if (holds) {
                     holdersByBroker
                             .computeIfAbsent(from.node(), _ -> new HashMap<>())
                             .merge(
@@ -102,10 +103,12 @@ final class Rolls {
                 }
                 if (fits && known != null) {
                     Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0, new Bitrate(0, 0)));
+                    // The other broker may be fuller, and name those without the floor less often.
+                    long untilNs = Math.max(after(nowNs, wait), holds ? 0 : old.untilNs());
                     sightings.put(
                             speaker,
                             new Sighting(
-                                    after(nowNs, wait),
+                                    untilNs,
                                     silent ? old.speakingUntilNs() : after(nowNs, wait),
                                     old.bitrate().then(kbitPerS, nowNs)));
                 }
@@ -203,17 +206,18 @@ final class Rolls {
         return room != null && oversees(room);
     }
 
-    /** The last call of one of the room's brokers that has had the time to name everybody. */
+    /** Until when all who may be carrying the room have called, each for long enough to name everybody. */
     private long calledUntilNs(Room room) {
-        long latestNs = Long.MIN_VALUE;
+        long untilNs = Long.MAX_VALUE;
         for (Lane lane : Lane.values()) {
-            Node broker = catalog.broker(room, lane);
-            Run run = broker == null ? null : runs.get(broker.name());
-            if (run != null && run.lastNs() >= run.completeAtNs()) {
-                latestNs = Math.max(latestNs, run.lastNs());
+            Slot slot = catalog.slot(room.slot(lane));
+            if (slot != null && !slot.lastHolder().isEmpty()) {
+                Run run = runs.get(slot.lastHolder());
+                untilNs = Math.min(
+                        untilNs, run != null && run.lastNs() >= run.completeAtNs() ? run.lastNs() : Long.MIN_VALUE);
             }
         }
-        return latestNs;
+        return untilNs == Long.MAX_VALUE ? Long.MIN_VALUE : untilNs;
     }
 
     private boolean isCurrent(Run run) {

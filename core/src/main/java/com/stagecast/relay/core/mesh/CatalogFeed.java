@@ -66,6 +66,7 @@ public final class CatalogFeed {
     private final Currency currency;
     private final Capacities capacities;
     private final KeptRemovals keptRemovals;
+    private final UrgentRemovals urgentRemovals;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
     private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
     private final NavigableMap<Long, Runnable> early = new TreeMap<>(); // overtook the entries up to their key
@@ -82,7 +83,8 @@ public final class CatalogFeed {
         PAGE,
         CAPACITY,
         KEPT_REMOVALS,
-        NEWEST
+        NEWEST,
+        URGENT_REMOVALS
     }
 
     /** What has just changed in the catalog: one entry, or anything at all if that is null. */
@@ -109,6 +111,7 @@ public final class CatalogFeed {
         currency = new Currency(env, role, catalog, links);
         capacities = new Capacities(context, role, catalog, links);
         keptRemovals = new KeptRemovals(catalog, links);
+        urgentRemovals = new UrgentRemovals(role, catalog, links);
     }
 
     Catalog catalog() {
@@ -167,7 +170,7 @@ public final class CatalogFeed {
         keptRemovals.onTick(now);
         currency.onTick(now);
         copySource.withdrawIfUnread(now);
-        return Math.min(copyReceiver.onTick(now), push(now));
+        return Math.min(Math.min(copyReceiver.onTick(now), push(now)), urgentRemovals.onTick(now));
     }
 
     private CatalogCopy copy() {
@@ -264,11 +267,24 @@ public final class CatalogFeed {
                     }
                 }
             }
+            case URGENT_REMOVALS -> {
+                while (in.remaining() > 0 && Topology.follows(role, link.role())) {
+                    onUrgent(in.varint(), Entry.read(in));
+                }
+            }
             case PAGE -> {
                 if (Topology.follows(role, link.role())) {
                     copyReceiver.onPage(link, in);
                 }
             }
+        }
+    }
+
+    private void onUrgent(long version, Entry entry) {
+        if (Topology.isInCell(role) && entry instanceof RemovedParticipant removed && catalog.lacks(removed)) {
+            keptRemovals.keep(removed);
+            urgentRemovals.add(removed, version, env.nowNs());
+            changed(removed);
         }
     }
 
@@ -346,6 +362,9 @@ public final class CatalogFeed {
         sealedEntries.add(new Writer().bytes(bytes).raw(seal).toBytes());
         catalog.append(entry);
         keptRemovals.onAppended(entry);
+        if (entry instanceof RemovedParticipant removed) {
+            urgentRemovals.add(removed, catalog.version(), env.nowNs());
+        }
         changed(entry);
     }
 

@@ -87,7 +87,8 @@ final class KeptRemovals {
         }
     }
 
-    private void keep(RemovedParticipant removed) {
+    /** Puts it in force before the registry has published it here. */
+    void keep(RemovedParticipant removed) {
         if (catalog.lacks(removed)) {
             catalog.keep(removed);
             unpublished.put(removed.key(), removed);

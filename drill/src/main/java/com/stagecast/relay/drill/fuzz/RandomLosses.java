@@ -63,7 +63,7 @@ public final class RandomLosses {
         return toToml(seed, false);
     }
 
-    /** @param handoffs whether the floor keeps changing hands, among the same losses */
+    /** With {@code handoffs} the floor keeps changing hands, among the same losses. */
     public static String toToml(long seed, boolean handoffs) {
         return new RandomLosses(seed, handoffs).write();
     }

@@ -33,7 +33,7 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         return toToml(false);
     }
 
-    /** @param handoffs whether holders talk until they lose the floor, so that the silence of hand-offs can be judged */
+    /** With {@code handoffs} holders talk until they lose the floor, and the silence of each hand-off is judged. */
     public String toToml(boolean handoffs) {
         Dice dice = new Dice(harsh ? ~seed : seed);
         int cells = dice.whole(2, 4);

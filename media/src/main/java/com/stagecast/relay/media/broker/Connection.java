@@ -32,6 +32,10 @@ final class Connection {
     boolean idle;
     boolean rests;
     boolean defers;
+
+    /** Whether this is an application that a later one may have replaced at the other broker. */
+    boolean mayBeReplaced;
+
     long shownBase;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Address onTrial;
@@ -44,6 +48,7 @@ final class Connection {
         this.claims = claims;
         this.hello = hello;
         defers = hello.yields() && hello.defers();
+        mayBeReplaced = !hello.yields() && hello.defers();
         idle = defers || (hello.yields() && hello.base() == 0); // until its first ping
         this.microphone = microphone;
         openedNs = nowNs;
@@ -66,6 +71,7 @@ final class Connection {
     void onPing(SpeakMessage.Ping ping) {
         idle = hello.yields() && ping.idle();
         defers = hello.yields() && ping.defers();
+        mayBeReplaced = !hello.yields() && ping.defers();
         rests = ping.rests();
     }
 

@@ -110,7 +110,7 @@ final class Filing {
     }
 
     /** A deposed broker must learn nothing of its successor's sources, or it would raise a replaced one above them. */
-    private boolean carries(long id) {
+    boolean carries(long id) {
         Room room = mesh.catalog().room(id);
         Node broker = room == null ? null : mesh.catalog().broker(room, self.lane());
         return broker != null && broker.name().equals(self.name());

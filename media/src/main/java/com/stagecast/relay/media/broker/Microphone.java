@@ -48,20 +48,23 @@ final class Microphone {
         connections.add(connection);
     }
 
-    /** Makes the connection's source the live one if it may be, and says whether it is. */
-    boolean claim(Connection connection, long itsBase, long nowNs) {
+    /**
+     * Makes the connection's source the live one if it may be.
+     *
+     * @param mayRaise whether a source that has a base may be given a higher one, and so pass for the newest
+     */
+    void claim(Connection connection, long itsBase, boolean mayRaise, long nowNs) {
         connection.shownBase = itsBase;
         if (!isLive(connection)) {
-            if (connection.defers || isKeptOut(connection, nowNs)) {
-                return false;
+            long used = Math.max(base, highest());
+            if (connection.defers || isKeptOut(connection, nowNs) || (itsBase != 0 && itsBase <= used && !mayRaise)) {
+                return;
             }
             hasSource = true;
             source = connection.hello.source();
-            long used = Math.max(base, highest());
             base = itsBase > used ? itsBase : numbering.baseAbove(used);
         }
         base = Math.max(base, itsBase);
-        return true;
     }
 
     boolean isKeptOut(Connection claimant, long nowNs) {
@@ -90,8 +93,8 @@ final class Microphone {
     }
 
     /** The live source's base, for frames under this grant. */
-    long baseFor(long grant) {
-        base = grant == 0 ? base : numbering.clearOfEarlier(room, grant, source, base);
+    long baseFor(long grant, boolean mayRaise) {
+        base = grant == 0 || !mayRaise ? base : numbering.clearOfEarlier(room, grant, source, base);
         return base;
     }
 

@@ -46,6 +46,11 @@ final class Numbering {
                 filed -> leave(filed.room(), filed.grant(), filed.sequence(), filed.source(), filed.base()));
     }
 
+    /** Whether this broker holds the room's slot. */
+    boolean carries(long room) {
+        return filing.carries(room);
+    }
+
     long onTick() {
         return filing.onTick(context.env().nowNs());
     }

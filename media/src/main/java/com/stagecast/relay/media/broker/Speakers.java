@@ -253,12 +253,18 @@ final class Speakers implements Guests {
     }
 
     private void claim(Connection connection, long base, Address from) {
-        boolean live = connection.microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), env.nowNs());
-        if (live || connection.hello.yields()) {
+        Microphone microphone = connection.microphone;
+        microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), mayRaise(connection), env.nowNs());
+        if (connection.hello.yields() || !microphone.isKeptOut(connection, env.nowNs())) {
             inform(connection, from);
         } else {
             end(connection, from, Reason.REPLACED);
         }
+    }
+
+    /** A source that was replaced must not be raised above its successor by a broker that merely does not hear that one. */
+    private boolean mayRaise(Connection connection) {
+        return !connection.mayBeReplaced && lease.isHeld(env.nowNs()) && numbering.carries(connection.microphone.room);
     }
 
     private void onFrames(Connection connection, Reader in, long now) {
@@ -325,7 +331,7 @@ final class Speakers implements Guests {
                 env.nowNs(),
                 standing.version(),
                 standing.grant(),
-                microphone.isLive(connection) ? microphone.baseFor(standing.grant()) : 0,
+                microphone.isLive(connection) ? microphone.baseFor(standing.grant(), mayRaise(connection)) : 0,
                 microphone.highest(),
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),

@@ -15,6 +15,10 @@ final class Place {
     /** Longer than a dialer's longest pause, so the live source has found a broker that is back as well. */
     private static final long HEAD_START_NS = 700 * Timing.MS;
 
+    /** An application that a broker has turned away asks it again well within this time. */
+    private static final long REPLACED_FOR_NS = 1500 * Timing.MS;
+
+    private final boolean yields;
     private final Word[] words = {new Word(), new Word()};
     private long base;
     private boolean live;
@@ -29,6 +33,10 @@ final class Place {
         boolean live;
         long objectsUntilNs = Long.MIN_VALUE;
         long newUntilNs = Long.MIN_VALUE;
+    }
+
+    Place(boolean yields) {
+        this.yields = yields;
     }
 
     /** The highest that any broker has given this source, or 0. */
@@ -71,10 +79,33 @@ final class Place {
             watchedUntilNs = nowNs + HEAD_START_NS;
         }
         words[lane].newUntilNs = keptOut ? nowNs + HEAD_START_NS : Long.MIN_VALUE;
+        if (!yields && !isOtherLaneUp) {
+            objects(1 - lane, nowNs + OBJECTION_NS);
+        }
     }
 
-    /** Whether this lane's broker must leave the source waiting, even if it hears no other. */
+    /** This lane's broker hears a later application. */
+    void onReplaced(int lane, long nowNs) {
+        objects(lane, nowNs + REPLACED_FOR_NS);
+    }
+
+    private void objects(int lane, long untilNs) {
+        words[lane].objectsUntilNs = Math.max(words[lane].objectsUntilNs, untilNs);
+    }
+
+    /** As {@link #defers}, for a hello. */
+    boolean defersAtFirst(int lane, boolean isOtherLaneUp, long nowNs) {
+        return yields ? !live : defers(lane, nowNs) || (base != 0 && !isOtherLaneUp);
+    }
+
+    /**
+     * Whether this lane's broker must leave the source waiting, even if it hears no other. An application it must only not
+     * number above another, which may be its successor.
+     */
     boolean defers(int lane, long nowNs) {
+        if (!yields) {
+            return base != 0 && nowNs < words[1 - lane].objectsUntilNs;
+        }
         return !live && (nowNs < words[1 - lane].objectsUntilNs || nowNs < words[lane].newUntilNs);
     }
 

@@ -47,7 +47,7 @@ public final class SpeakerMachine implements Machine {
     private final SleepWatch sleep;
     private final Take take;
     private final boolean yields;
-    private final Place place = new Place();
+    private final Place place;
     private final RecentFrames recent = new RecentFrames();
     private final Writer out = new Writer();
     private byte[] pass = new byte[0];
@@ -78,6 +78,7 @@ public final class SpeakerMachine implements Machine {
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
         yields = options.yields();
+        place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
     }
@@ -207,7 +208,7 @@ public final class SpeakerMachine implements Machine {
             spokenUs = 0;
             pingAtNs = now + pingIntervalNs();
             for (int lane = 0; lane < lines.size(); lane++) {
-                lines.get(lane).ping(out, place.base(), idle, yields && place.defers(lane, now), quiet);
+                lines.get(lane).ping(out, place.base(), idle, place.defers(lane, now), quiet);
             }
         }
         if (tailsLeft > 0 && now >= tailAtNs) {
@@ -256,7 +257,7 @@ public final class SpeakerMachine implements Machine {
                         source,
                         yields,
                         place.base(),
-                        yields && !place.isLive(),
+                        place.defersAtFirst(lane, lines.get(1 - lane).isUp(), env.nowNs()),
                         fits ? 0 : bytes.length),
                 () -> place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs()));
     }
@@ -269,8 +270,12 @@ public final class SpeakerMachine implements Machine {
             case STATUS -> onStatus(line, SpeakMessage.Status.read(in));
             case MISSING -> recent.resend(in.varint(), in.varint(), line::send);
             case REFUSED -> {
+                Reason reason = in.choice(Reason.values());
                 line.onRefused();
-                onRefused(in.choice(Reason.values()));
+                if (reason == Reason.REPLACED) {
+                    place.onReplaced(lines.indexOf(line), env.nowNs());
+                }
+                onRefused(reason);
             }
             default -> throw new MalformedException("not a message from a broker");
         }
@@ -299,7 +304,7 @@ public final class SpeakerMachine implements Machine {
         refusal = null;
         pass = status.pass();
         long base = place.base();
-        boolean deferred = yields && place.defers(1 - lane, env.nowNs());
+        boolean deferred = place.defers(1 - lane, env.nowNs());
         place.onStatus(lane, status, other.isUp(), pingIntervalNs(), env.nowNs());
         if (place.base() > base || (deferred && !place.defers(1 - lane, env.nowNs()))) {
             pingAtNs = 0; // the other broker must hear of it

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,15 +58,55 @@ class EndingTest {
         assertThat(stage.heardBy("cell-1")).hasSize(heard);
     }
 
-    @Test
-    void doesNotSayThatARoomIsOpenWhileItsEndedNamesakeIsHeard() {
+    @ParameterizedTest
+    @ValueSource(strings = {"held floor", "free floor", "free floor, and the members restart"})
+    void doesNotSayThatARoomIsOpenWhileItsEndedNamesakeIsHeard(String how) {
+        if (how.startsWith("free")) {
+            stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        }
         stage.harm(REGISTRY_ALONE);
         call("end", new Write.EndRoom(ROOM));
+        if (how.endsWith("restart")) {
+            stage.cluster.nodes(Role.REGISTRY).forEach(member -> {
+                for (int i = 0; i < 50; i++) {
+                    stage.cluster.ok(new Read.GetCluster()); // so that the end is in a snapshot
+                }
+                stage.restart(member.node().name());
+                stage.world.runFor(3 * SECOND);
+            });
+        }
 
         assertPending(call("create", new Write.CreateRoom(ROOM)));
 
         stage.harm(Harm.NONE);
         assertThat(call("create", new Write.CreateRoom(ROOM))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cell-1", "cell-1-voice"})
+    void shutsOutAListenerWhoseServersAreStillFedButNoLongerHeard(String mute) {
+        stage.harm((from, to, _) ->
+                from.startsWith(mute + "-") && to.matches("registry.*|broker.*|.*bridge.*") && !to.startsWith(mute)
+                        ? Harm.LOST
+                        : 0);
+        stage.world.runFor(SECOND);
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(100 * MS);
+
+        stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cell-1"));
+
+        stage.world.runFor(20 * MS);
+        int heard = stage.heardBy("cell-1").size();
+        stage.world.runFor(2 * SECOND);
+        assertThat(stage.heardBy("cell-1")).hasSize(heard);
+    }
+
+    @Test
+    void reopensANameWhileALanesOnlyVoterIsDown() {
+        Stage lone = new Stage(Scale.of(1, 1, 100), 1, RoomInfo.Handoff.BARRIER);
+        lone.kill("cell-1-bridge-a1");
+        lone.cluster.ok(new Write.EndRoom(ROOM));
+
+        assertThat(lone.cluster.call(new Write.CreateRoom(ROOM))).isInstanceOf(Answer.Ok.class);
     }
 
     @Test

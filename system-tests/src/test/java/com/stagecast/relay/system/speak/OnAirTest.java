@@ -18,6 +18,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,19 @@ class OnAirTest {
         stage.lost = (_, _) -> false;
         stage.run(5 * SECOND);
         assertThat(speakers().air()).isEqualTo(Read.Air.ON_AIR);
+        assertThat(told()).containsExactly("ann SPEAKER_CONNECTED");
+    }
+
+    @Test
+    void takesNoOneBrokersWordWhileTheOtherIsUnheard() {
+        stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(2 * SECOND);
+        List<Address> island = new ArrayList<>(addresses(Role.REGISTRY));
+        island.add(stage.broker(Lane.B).addressOf(Role.BROKER));
+        stage.lost = (from, to) -> island.contains(from) != island.contains(to);
+        stage.run(6 * SECOND);
+
+        assertThat(speakers().air()).isEqualTo(Read.Air.UNKNOWN);
         assertThat(told()).containsExactly("ann SPEAKER_CONNECTED");
     }
 

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The last events of rooms, floors and speakers. An event's id is at least the catalog version that it describes. */
 public final class EventLog {
@@ -48,6 +49,13 @@ public final class EventLog {
         }
         boolean crossesGap = !gaps.subSet(id, false, next, true).isEmpty();
         return new Read.EventPage(found, next, id < forgottenId || crossesGap);
+    }
+
+    /** The names of the rooms whose ends it still has. */
+    public Stream<String> endedRooms() {
+        return byId.values().stream()
+                .filter(event -> event.type() == Event.Type.ROOM_ENDED)
+                .map(Event::room);
     }
 
     /** Where the last restore or recovery leapt to, or 0. */

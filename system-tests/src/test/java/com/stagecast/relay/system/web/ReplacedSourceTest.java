@@ -1,0 +1,69 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+
+/** A caster's first device loses its network, and comes back to a broker that does not hear the second. */
+class ReplacedSourceTest {
+    private final Studio studio;
+    private final Studio.App old;
+    private final Studio.App current;
+    private final Node broker;
+    private final long sinceNs;
+
+    ReplacedSourceTest() throws IOException {
+        studio = new Studio(1);
+        old = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        studio.lost = (from, to) -> from.equals(old.device.address()) || to.equals(old.device.address());
+        current = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        sinceNs = studio.now();
+        broker = studio.broker(Lane.A);
+    }
+
+    @Test
+    void staysOutIfThatBrokerHasLostItsSlot() {
+        studio.cluster.fleet().pause(broker);
+        studio.run(1500);
+        studio.cluster.fleet().resume(broker);
+        studio.run(6000);
+
+        assertStaysOutAfter((from, to) -> from.equals(old.device.address()) && !isTheBroker(to));
+    }
+
+    @Test
+    void staysOutIfThatBrokerHasRestarted() {
+        BiPredicate<Address, Address> cut = (from, to) -> from.equals(current.device.address()) && isTheBroker(to);
+        studio.lost = studio.lost.or(cut);
+        studio.restart(List.of(broker));
+        studio.run(6000);
+
+        assertStaysOutAfter(cut);
+    }
+
+    private void assertStaysOutAfter(BiPredicate<Address, Address> lostAtFirst) {
+        studio.lost = lostAtFirst;
+        studio.run(2500);
+        studio.lost = (_, _) -> false;
+        studio.run(5000);
+
+        assertThat(current.ended).isNull();
+        assertThat(old.ended).isEqualTo(Reason.REPLACED);
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("N");
+    }
+
+    private boolean isTheBroker(Address address) {
+        return address.equals(broker.addressOf(Role.BROKER));
+    }
+}
