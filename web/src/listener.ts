@@ -4,6 +4,7 @@ import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
 import { RelayError } from "./relay-error.js";
+import type { ServerClock } from "./server-clock.js";
 import { SocketPair } from "./socket-pair.js";
 import { SocketPlayer } from "./socket-player.js";
 import type { Transport } from "./transports.js";
@@ -29,6 +30,7 @@ export class Listener extends Keeper {
   readonly audio = Object.assign(new Audio(), { autoplay: true });
   readonly #gate = new Gate();
   readonly #onStream: ListenerOptions["onStream"];
+  readonly #urls: string[];
   #unfedSinceMs: number | undefined;
   #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
   #standbyDueMs = Infinity;
@@ -36,6 +38,7 @@ export class Listener extends Keeper {
   constructor(options: ListenerOptions) {
     super(options, SPREAD_MS);
     this.#onStream = options.onStream;
+    this.#urls = [options.url].flat();
   }
 
   /** From capture to the end of this browser's buffer. Undefined while nobody speaks. */
@@ -58,11 +61,11 @@ export class Listener extends Keeper {
     link.onClose(() => player.close());
     link.stream = player.stream;
     link.latencyMs = async () => player.takeLatencyMs();
-    const pair = new SocketPair(link, new URL("listen", base), token, (message, clock) => {
+    const onAudio = (message: ArrayBuffer, clock: ServerClock) => {
       const frame = this.#gate.admit(message, clock);
       if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
-    });
-    return pair.ready;
+    };
+    return new SocketPair(link, new URL("listen", base), token, onAudio, this.#urls).ready;
   }
 
   protected override onStatus(link: Link, status: Status): void {

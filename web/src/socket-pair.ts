@@ -18,7 +18,8 @@ const SURVIVED = ["connection_lost", "draining"];
 
 /**
  * A listener's two WebSockets: one to its server, and a warm one to the standby that the server names. The standby plays
- * unasked when its cell misses the server, and on request when only this listener does.
+ * unasked when its cell misses the server, and on request when only this listener does. Any other server of the cell
+ * will do as well, so a listener that cannot reach the named one tries the URLs that the application gave.
  */
 export class SocketPair {
   /** Resolves with the first status. */
@@ -29,6 +30,9 @@ export class SocketPair {
   /** It replaces the standby once it has answered. */
   #dialled: Line | undefined;
   #named: { url: string; ticket: string } | undefined;
+  /** The base URL of each line. */
+  readonly #urls = new WeakMap<Line, string>();
+  #turn = 0;
   #failures = 0;
   #serverHeardMs = 0;
   #standbyHeardMs = 0;
@@ -40,6 +44,7 @@ export class SocketPair {
     url: URL,
     credential: string,
     private readonly onAudio: (message: ArrayBuffer, clock: ServerClock) => void,
+    private readonly given: string[] = [],
   ) {
     this.ready = new Promise((resolve) => {
       this.#onReady = resolve;
@@ -68,6 +73,7 @@ export class SocketPair {
       },
       standsBy,
     );
+    this.#urls.set(line, url.href.replace(/\/v1\/\w+$/, ""));
     return line;
   }
 
@@ -90,6 +96,7 @@ export class SocketPair {
     if (isKnown && this.#standby && this.#dialTimer === undefined) {
       this.#standby.order(`show ${ticket}`);
     } else if (!isKnown || this.#failures > 1) {
+      this.#turn = 0;
       const isFirst = this.#watchTimer === undefined;
       this.#dialWithin(isFirst ? 0 : SPREAD_MS);
     }
@@ -97,14 +104,26 @@ export class SocketPair {
 
   /** The server means the standby that it named last. An earlier one may be frozen, and the server will ask again. */
   #onYield(): void {
-    if (this.#dialTimer === undefined && !this.#dialled) this.#takeOver();
+    const isNamed = this.#standby && this.#named && this.#urls.get(this.#standby) === canonical(this.#named.url);
+    if (isNamed && this.#dialTimer === undefined && !this.#dialled) this.#takeOver();
+  }
+
+  /** Where a standby may be found, best first. The server's own URL may be that of a load balancer. */
+  #choices(named: string): string[] {
+    const own = this.#urls.get(this.#server) ?? "";
+    const given = this.given.map(canonical);
+    const hidden = isUnderAPrefix(own) && isBareAddress(named);
+    return [...new Set([...(hidden ? [] : [named]), ...given.filter((url) => url !== own), ...given])];
   }
 
   #dialWithin(withinMs: number): void {
     this.#stopDialling();
     this.#dialTimer = setTimeout(() => {
       this.#dialTimer = undefined;
-      if (this.#named) this.#dialled = this.#open(new URL(`${this.#named.url}/v1/standby`), this.#named.ticket, true);
+      if (!this.#named) return;
+      const choices = this.#choices(this.#named.url);
+      const url = choices[this.#turn++ % choices.length];
+      if (url) this.#dialled = this.#open(new URL(`${url}/v1/standby`), this.#named.ticket, true);
     }, Math.random() * withinMs);
   }
 
@@ -118,7 +137,8 @@ export class SocketPair {
     if (line !== this.#server) {
       if (line === this.#standby) this.#standby = undefined;
       if (line === this.#dialled) this.#dialled = undefined;
-      if (!this.#dialled) this.#dialWithin(Math.min(SPREAD_MS * 2 ** this.#failures++, LONGEST_RETRY_MS));
+      const rounds = Math.floor(this.#failures++ / (this.given.length + 1));
+      if (!this.#dialled) this.#dialWithin(Math.min(SPREAD_MS * 2 ** rounds, LONGEST_RETRY_MS));
     } else if (!(SURVIVED.includes(error.reason) && this.#takeOver())) {
       this.#close();
       this.link.lose(error);
@@ -165,4 +185,18 @@ export class SocketPair {
     this.#standby?.close();
     this.#standby = undefined;
   }
+}
+
+function canonical(url: string): string {
+  return new URL(url).href.replace(/\/$/, "");
+}
+
+/** Only a reverse proxy serves a node under a path. */
+function isUnderAPrefix(url: string): boolean {
+  return new URL(url).pathname !== "/";
+}
+
+/** What a node is called that has neither a public URL nor a host name. Behind a proxy, that is another network's. */
+function isBareAddress(url: string): boolean {
+  return /^https?:\/\/([\d.]+|\[.*\]):\d+$/.test(url);
 }

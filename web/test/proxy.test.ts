@@ -32,19 +32,7 @@ for (const [transport, flags] of [
   ["WebSocket", [NO_UDP]],
 ] as const) {
   test(`under nginx's path prefix, the page speaks and listens by ${transport}, and calls nothing else`, async (t) => {
-    // The page's own node needs no setting. A socket's standby is another node, which is reached by its public URL.
-    const standbys = transport === "WebSocket" ? ["cell-2-1", "cell-2-2", "cell-2-4"] : [];
-    const routes = await Promise.all(standbys.map(async (node) => [`/live/${node}/`, `${await cluster.url(node)}/`]));
-    const proxy = await reverseProxy(t, cluster.dir, {
-      "/live/": `${await cluster.url("cell-2-3")}/`,
-      ...Object.fromEntries(routes),
-    });
-    t.after(() => editClusterFile((text) => text.replace(/public_url.*\n/g, "")));
-    for (const node of standbys) {
-      const url = `${proxy}/live/${node}`;
-      await editClusterFile((text) => text.replace(new RegExp(`name = .${node}.`), `$&\npublic_url = "${url}/"`));
-      await eventually("the public URL", async () => (await serversNamedBy("cell-2-3")).includes(url));
-    }
+    const proxy = await reverseProxy(t, cluster.dir, { "/live/": `${await cluster.url("cell-2-3")}/` });
     const link = `${proxy}/live/#token=${await cluster.token(await studio.room(), "guest", "speaker")}`;
     const browser = await launch(studio.ben.file, ...flags);
     const [zoe, fan] = [await Visitor.open(t, browser, link, "Zoë"), await Visitor.open(t, browser, link)];
@@ -59,7 +47,6 @@ for (const [transport, flags] of [
     await fan.press("Listen");
     await fan.sees(new RegExp(`Zoë[^]*${transport} to cell-2-3`));
     await fan.hearsSpeech();
-    await eventually("a standby", async () => standbys.length === 0 || called.some((url) => url.endsWith("/standby")));
     assert.deepEqual(
       called.filter((url) => url.startsWith("http") && !url.startsWith(`${proxy}/live/`)),
       [],

@@ -42,7 +42,6 @@ async function moreFrames(page: Page, count: number) {
   return page.evaluate(() => probe.frames);
 }
 
-/** The longest step between frames on their stream's own clock, which a slow browser does not stretch. */
 function longestStepMs(timesMs: number[]): number {
   const sorted = [...timesMs].sort((a, b) => a - b);
   return Math.max(...sorted.slice(1).map((timeMs, i) => timeMs - (sorted[i] ?? 0)));
@@ -92,6 +91,7 @@ test("a stock player plays on from the standby when its server is killed", async
   const concealedMs = (await page.evaluate(() => probe.stockStats())).concealedMs - before.concealedMs;
 
   t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
+  assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
   // No frame is sent once it is too old, so the wait for one is at most that age plus the audio that was skipped.
   const heardMs = await page.evaluate((first) => [...new Set(probe.packetsMs.slice(first))], from - 1);
   const stepMs = longestStepMs(heardMs);
@@ -193,7 +193,7 @@ test("a second WHIP encoder takes over when the first dies", async (t) => {
 
   first.kill("SIGKILL");
   const frames = (await moreFrames(page, 50)).slice(waited.length - 1);
-  const gapMs = longestStepMs(frames.map((frame) => frame.captureMs));
+  const gapMs = longestStepMs(frames.map((frame) => frame.atMs));
   t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
   assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
 });

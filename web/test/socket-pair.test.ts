@@ -10,6 +10,7 @@ class Socket {
   readonly said: string[] = [];
   closed = false;
   onopen: (() => void) | undefined;
+  onclose: (() => void) | undefined;
   onmessage: ((event: { data: string }) => void) | undefined;
 
   constructor(readonly url: string) {
@@ -103,4 +104,46 @@ test("a listener does not yield to a standby that its server has given up, which
   server.tell({ type: "yield" });
 
   assert.deepEqual(next.orders(), ["!take"]);
+});
+
+async function behindAProxy(t: TestContext, given: string[]): Promise<Socket> {
+  t.mock.method(Math, "random", () => 0);
+  Object.assign(globalThis, { WebSocket: Socket });
+  Socket.opened = [];
+  const link = new Link(() => {});
+  t.after(() => link.close());
+  new SocketPair(link, new URL(`${given[0]}/v1/listen`), "token", () => {}, given);
+  const server = newest().accept("a");
+  server.tell({ type: "standby", url: "https://10.0.0.8:7400", ticket: "first" });
+  await sleep(1);
+  return server;
+}
+
+test("a listener that cannot reach the named standby finds one at its own URLs", async (t) => {
+  const server = await behindAProxy(t, ["https://a.example", "https://b.example/"]);
+  assert.equal(newest().url, "wss://10.0.0.8:7400/v1/standby");
+  newest().onclose?.();
+  await sleep(1);
+  const standby = newest().accept("b");
+  server.tell({ type: "yield" });
+
+  assert.equal(standby.url, "wss://b.example/v1/standby");
+  assert.deepEqual(standby.orders(), []);
+
+  server.onclose?.();
+
+  assert.deepEqual(standby.orders(), ["!take"]);
+});
+
+test("under a path prefix, a listener calls no address of the network behind the proxy", async (t) => {
+  await behindAProxy(t, ["https://example.com/a", "https://example.com/b"]);
+  for (let i = 0; i < 2; i++) {
+    newest().onclose?.();
+    await sleep(1);
+  }
+
+  assert.deepEqual(
+    Socket.opened.map((socket) => socket.url.replace("wss://example.com", "")),
+    ["/a/v1/listen", "/b/v1/standby", "/a/v1/standby", "/b/v1/standby"],
+  );
 });

@@ -27,7 +27,7 @@ export class Probe {
   listener: Listener | undefined;
   speaker: Speaker | undefined;
   states: string[] = [];
-  frames: { sequence: number; captureMs: number }[] = [];
+  frames: { sequence: number; atMs: number }[] = [];
   /** Where each packet that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
   decodedAtMs: number[] = [];
@@ -157,7 +157,7 @@ export class Probe {
     socket.onmessage = ({ data }) => {
       if (typeof data === "string") return socket.send("0");
       const field = (at: number) => Number(new DataView(data).getBigUint64(at));
-      this.frames.push({ sequence: field(8), captureMs: field(16) / 1000 });
+      this.frames.push({ sequence: field(8), atMs: performance.now() });
     };
   }
 

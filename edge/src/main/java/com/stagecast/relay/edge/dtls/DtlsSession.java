@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.dtls;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.io.ByteArrayOutputStream;
@@ -26,16 +27,24 @@ public final class DtlsSession {
     /** What the record of a first hello may say. */
     private static final int DTLS_1_0 = 0xfeff;
 
+    private static final byte HANDSHAKE_RECORD = 22;
+
+    /** For an encoder to send its first packet, once it has our last flight. */
+    private static final long FIRST_PACKET_NS = 400 * Timing.MS;
+
     private final Executor machine;
     private final Events events;
     private final BlockingQueue<byte[]> inbox = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
-    private final Pipe pipe = new Pipe();
     private @Nullable Thread handshake;
     private volatile @Nullable DTLSTransport established;
+    private volatile boolean peerHasFinished;
     private volatile boolean closed;
 
     public interface Events {
         void send(byte[] datagram);
+
+        /** These will be the keys, if the peer accepts the flight that is about to leave. */
+        default void onLikelyKeys(SrtpKeys keys) {}
 
         void onKeys(SrtpKeys keys);
 
@@ -64,6 +73,11 @@ public final class DtlsSession {
             readRecords(transport);
         }
         return queued;
+    }
+
+    /** A packet has opened under the likely keys, so the peer needs nothing repeated. */
+    public void onPeerFinished() {
+        peerHasFinished = true;
     }
 
     /** Stops. A peer that is not told may carry on with another server that holds the same keys. */
@@ -101,6 +115,7 @@ public final class DtlsSession {
     }
 
     private void negotiate(Negotiation negotiation, boolean asClient) {
+        Pipe pipe = new Pipe(negotiation);
         try {
             DTLSTransport transport = negotiation.run(asClient, pipe);
             pipe.flush();
@@ -142,6 +157,14 @@ public final class DtlsSession {
      */
     private final class Pipe implements DatagramTransport {
         private final ByteArrayOutputStream flight = new ByteArrayOutputStream();
+        private final long startedNs = System.nanoTime();
+        private final Negotiation negotiation;
+        private boolean sentLastFlight;
+        private long repeatFromNs;
+
+        Pipe(Negotiation negotiation) {
+            this.negotiation = negotiation;
+        }
 
         @Override
         public int receive(byte[] buffer, int offset, int length, int waitMs) throws IOException {
@@ -177,9 +200,27 @@ public final class DtlsSession {
         void flush() {
             byte[] datagram = flight.toByteArray();
             flight.reset();
-            if (datagram.length > 0 && !closed) {
+            if (datagram.length > 0 && !closed && (datagram[0] != HANDSHAKE_RECORD || maySendFlight())) {
                 machine.execute(() -> events.send(datagram));
             }
+        }
+
+        /**
+         * A record that reaches ffmpeg after its handshake stops it for good. So a client's last flight is repeated only once
+         * the round trip that the hello took has brought neither an answer nor a packet.
+         */
+        private boolean maySendFlight() {
+            long nowNs = System.nanoTime();
+            if (sentLastFlight) {
+                return !peerHasFinished && nowNs - repeatFromNs >= 0;
+            }
+            SrtpKeys likely = negotiation.keysSoFar();
+            if (likely != null) {
+                sentLastFlight = true;
+                repeatFromNs = nowNs + Math.min(nowNs - startedNs, Timing.SECOND) + FIRST_PACKET_NS;
+                machine.execute(() -> events.onLikelyKeys(likely));
+            }
+            return true;
         }
 
         @Override

@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.dtls;
 
+import com.stagecast.relay.protocol.wire.Writer;
+import org.bouncycastle.tls.SecurityParameters;
 import com.stagecast.relay.edge.rtp.SrtpKey;
 import com.stagecast.relay.edge.rtp.SrtpKey.Profile;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -43,6 +45,7 @@ final class Negotiation {
     private final DtlsIdentity identity;
     private final byte[] peerFingerprint;
     private Profile profile = Profile.AES_128_GCM;
+    private @Nullable TlsContext clientsContext;
     private @Nullable SrtpKeys keys;
 
     Negotiation(DtlsIdentity identity, byte[] peerFingerprint) {
@@ -59,6 +62,20 @@ final class Negotiation {
     /** Valid once {@link #run} has returned. */
     SrtpKeys keys() {
         return Objects.requireNonNull(keys);
+    }
+
+    /**
+     * A client knows the keys once it has written its last flight, as in RFC 7918. The server has signed its share of
+     * them by then, so a packet that opens under them does for its last word. Null before that, and for a server.
+     */
+    @Nullable
+    SrtpKeys keysSoFar() {
+        SecurityParameters agreed = clientsContext == null ? null : clientsContext.getSecurityParametersHandshake();
+        if (agreed == null || agreed.getMasterSecret() == null) {
+            return null;
+        }
+        byte[] randoms = new Writer().raw(agreed.getClientRandom()).raw(agreed.getServerRandom()).toBytes();
+        return split(TlsUtils.PRF(agreed, agreed.getMasterSecret(), ExporterLabel.dtls_srtp, randoms, materialBytes()).extract(), false);
     }
 
     private void checkPeer(@Nullable Certificate chain) throws IOException {
@@ -86,13 +103,20 @@ final class Negotiation {
 
     /** The library forgets the master secret as soon as the handshake's last callback returns. */
     private void exportKeys(TlsContext context) {
-        Reader material = new Reader(context.exportKeyingMaterial(
-                ExporterLabel.dtls_srtp, null, 2 * (SrtpKey.KEY_BYTES + profile.saltBytes)));
+        keys = split(context.exportKeyingMaterial(ExporterLabel.dtls_srtp, null, materialBytes()), context.isServer());
+    }
+
+    private int materialBytes() {
+        return 2 * (SrtpKey.KEY_BYTES + profile.saltBytes);
+    }
+
+    private SrtpKeys split(byte[] exported, boolean isServer) {
+        Reader material = new Reader(exported);
         byte[] clientKey = material.raw(SrtpKey.KEY_BYTES);
         byte[] serverKey = material.raw(SrtpKey.KEY_BYTES);
         SrtpKey client = new SrtpKey(profile, clientKey, material.raw(profile.saltBytes));
         SrtpKey server = new SrtpKey(profile, serverKey, material.raw(profile.saltBytes));
-        keys = context.isServer() ? new SrtpKeys(server, client) : new SrtpKeys(client, server);
+        return isServer ? new SrtpKeys(server, client) : new SrtpKeys(client, server);
     }
 
     private final class Server extends DefaultTlsServer {
@@ -191,6 +215,7 @@ final class Negotiation {
         @Override
         public void notifyServerCertificate(TlsServerCertificate certificate) throws IOException {
             checkPeer(certificate.getCertificate());
+            clientsContext = context;
         }
 
         @Override

@@ -25,6 +25,7 @@ public final class Whip implements Connection.Events {
     private final int payloadType;
     private final ReplayWindow received = new ReplayWindow();
     private final Reception reception = new Reception();
+    private @Nullable SrtpKeys keys;
     private @Nullable Srtp srtp;
     private @Nullable Reports reports;
     private boolean started;
@@ -45,9 +46,17 @@ public final class Whip implements Connection.Events {
     }
 
     @Override
-    public void onKeys(SrtpKeys keys) {
-        srtp = new Srtp(keys.receiving());
-        reports = connection.reports(keys, Reports.Share.first(source.nowNs()));
+    public void onLikelyKeys(SrtpKeys likely) {
+        keys = likely;
+        srtp = new Srtp(likely.receiving());
+    }
+
+    @Override
+    public void onKeys(SrtpKeys agreed) {
+        if (reports == null) {
+            srtp = new Srtp(agreed.receiving());
+            reports = connection.reports(agreed, Reports.Share.first(source.nowNs()));
+        }
     }
 
     /** A browser's encoder adds error correction by the loss that it is told of. */
@@ -79,6 +88,10 @@ public final class Whip implements Connection.Events {
         if (body == null) {
             counters.dropped("forged_or_replayed").increment();
             return;
+        }
+        if (reports == null && keys != null) {
+            connection.onProvedKeys();
+            onKeys(keys);
         }
         started = true;
         received.add(index);

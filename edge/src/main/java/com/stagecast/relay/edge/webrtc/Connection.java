@@ -47,6 +47,9 @@ public final class Connection {
         /** The client has proved a new address. */
         default void onPath() {}
 
+        /** See {@link #onProvedKeys}. */
+        default void onLikelyKeys(SrtpKeys keys) {}
+
         default void onKeys(SrtpKeys keys) {}
 
         /** Takes an SRTP or SRTCP packet that came from one of the client's addresses, and may be forged. */
@@ -92,6 +95,14 @@ public final class Connection {
         patience = inUse ? IN_USE : IN_RESERVE;
         ice.heard();
         restUntilNs = 0;
+    }
+
+    /** A packet has opened under the likely keys. That secures the connection, should the handshake's last word be lost. */
+    public void onProvedKeys() {
+        holdsKeys(true);
+        if (handshake != null) {
+            handshake.session.onPeerFinished();
+        }
     }
 
     /** The session's RTCP. Its name is the one in the answer, and new with each session (RFC 7022). */
@@ -189,6 +200,11 @@ public final class Connection {
             if (peer != null) {
                 ice.send(peer, datagram, datagram.length);
             }
+        }
+
+        @Override
+        public void onLikelyKeys(SrtpKeys keys) {
+            events.onLikelyKeys(keys);
         }
 
         @Override

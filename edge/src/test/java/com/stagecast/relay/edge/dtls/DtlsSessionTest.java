@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.dtls;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ class DtlsSessionTest {
     private static final byte HANDSHAKE = 22;
 
     private final BlockingQueue<Runnable> machine = new LinkedBlockingQueue<>();
+    private final End client = new End();
+    private final End server = new End();
 
     private final class End implements DtlsSession.Events {
         final DtlsIdentity identity = new DtlsIdentity();
@@ -20,16 +23,27 @@ class DtlsSessionTest {
         final List<byte[]> sent = new ArrayList<>();
         End peer;
         boolean secured;
+        boolean losesLastFlight;
+        SrtpKeys likely;
+        SrtpKeys agreed;
 
         @Override
         public void send(byte[] datagram) {
             sent.add(datagram);
-            peer.session.onDatagram(datagram);
+            if (!losesLastFlight || datagram[0] == HANDSHAKE) {
+                peer.session.onDatagram(datagram);
+            }
+        }
+
+        @Override
+        public void onLikelyKeys(SrtpKeys keys) {
+            likely = keys;
         }
 
         @Override
         public void onKeys(SrtpKeys keys) {
             secured = true;
+            agreed = keys;
         }
 
         @Override
@@ -42,18 +56,59 @@ class DtlsSessionTest {
     @Test
     @Timeout(60)
     void theClientsLastFlightIsOneDatagram() throws InterruptedException {
-        End client = new End();
-        End server = new End();
-        client.peer = server;
-        server.peer = client;
-        server.session.start(server.identity, client.identity.fingerprint(), false);
-        client.session.start(client.identity, server.identity.fingerprint(), true);
-        while (!client.secured || !server.secured) {
+start();        while (!client.secured || !server.secured) {
             machine.take().run();
         }
 
         // Each starts with a hello or a certificate, never with a later part of a flight.
         assertThat(client.sent)
                 .allMatch(datagram -> datagram[0] == HANDSHAKE && (datagram[13] == 1 || datagram[13] == 11));
+    }
+
+    /** As with ffmpeg, which never says its last flight again, and stops when ours comes again. */
+    @Test
+    @Timeout(60)
+    void aClientWhoseServersLastFlightIsLostHasTheKeysAndRepeatsNothing() throws InterruptedException {
+        server.losesLastFlight = true;
+        start();
+        while (!server.secured) {
+            machine.take().run();
+        }
+        assertThat(client.likely).isNotNull();
+        assertThat(client.likely.receiving()).usingRecursiveComparison().isEqualTo(server.agreed.sending());
+
+        client.session.onPeerFinished();
+        int sent = client.sent.size();
+        for (Runnable task; (task = machine.poll(2, TimeUnit.SECONDS)) != null && client.sent.size() == sent; ) {
+            task.run();
+        }
+
+        assertThat(client.sent).hasSize(sent);
+        client.session.close(false);
+    }
+
+    @Test
+    @Timeout(60)
+    void aClientsLastFlightIsRepeatedButNotWithinAFarServersRoundTrip() throws InterruptedException {
+        server.losesLastFlight = true;
+        start();
+        List<Long> sentNs = new ArrayList<>();
+        long startedNs = System.nanoTime();
+        while (sentNs.size() < 2) {
+            machine.take().run();
+            if (client.sent.stream().filter(datagram -> datagram[13] == 11).count() > sentNs.size()) {
+                sentNs.add(System.nanoTime());
+            }
+        }
+
+        assertThat(sentNs.getLast() - startedNs).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(400));
+        client.session.close(false);
+    }
+
+    private void start() {
+        client.peer = server;
+        server.peer = client;
+        server.session.start(server.identity, client.identity.fingerprint(), false);
+        client.session.start(client.identity, server.identity.fingerprint(), true);
     }
 }
