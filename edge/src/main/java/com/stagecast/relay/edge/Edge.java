@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge;
 
+import com.stagecast.relay.edge.ingest.Registrations;
+import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.http.AnyOrigin;
@@ -42,14 +44,16 @@ public final class Edge implements Signalling.Openers {
     private final WebRtcPort webRtc;
     private final Playback playback;
     private final Ingest ingest;
-    private final @Nullable RtpPort rtp;
+    private final Resources resources;
+    private final @Nullable Registrations rtp;
 
-    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, DtlsIdentity identity, Ports ports)
+    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, DtlsIdentity identity, Ports ports, Ledger.Store store)
             throws IOException {
         this.context = context;
         this.voice = voice;
         this.config = config;
         Env env = context.env();
+        resources = new Resources(env, context.self().name());
         Timers timers = new Timers(env);
         Relay relay = new Relay(List.of(config.ownVoice()), context.identity().trust());
         ingest = new Ingest(env, voice.receipts(), voice.mesh().catalog(), relay, ports, timers);
@@ -74,15 +78,15 @@ public final class Edge implements Signalling.Openers {
             rtp = null;
         } else {
             Ports.Opened rtpSocket = ports.open(config.bound().port() + RtpPort.OFFSET);
-            rtp = new RtpPort(rtpSocket.env(), ingest, config.rtpFrom());
-            rtpSocket.start().accept(rtp);
+            RtpPort port = new RtpPort(rtpSocket.env(), ingest, config.rtpFrom());
+            rtpSocket.start().accept(port);
+            rtp = new Registrations(rtpSocket.env(), port, resources, timers, store);
         }
     }
 
     /** What the node's HTTP server is to serve. The counters are those of that server's thread. */
     public Routes routes(Counters httpCounters) {
         Routes routes = new Routes();
-        Resources resources = new Resources(context.env(), context.self().name());
         Signposts signposts = new Signposts(context.self(), voice, config);
         Doorman doorman = new Doorman(context.env());
         new Signalling(this, context.env()::post, doorman, resources, signposts).addTo(new AnyOrigin(routes));

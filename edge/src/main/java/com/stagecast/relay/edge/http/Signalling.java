@@ -64,7 +64,7 @@ public final class Signalling {
         routes.add("PUT", "/v1/rtp/{ssrc}", this::onRtp);
         routes.add("GET", "/v1/servers", _ -> CompletableFuture.supplyAsync(this::servers, loop));
         routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
-        routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, resource -> patch(request, resource)));
+        routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, resource -> patch(request, resource).now()));
         // OBS puts a relative Location in place of the whole path.
         routes.add("DELETE", "/sessions/{name}", request -> withSession(request, Signalling::delete));
         for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
@@ -157,7 +157,7 @@ public final class Signalling {
         return request.params().containsKey("ssrc") ? "../sessions/" : "sessions/";
     }
 
-    private CompletionStage<Response> withSession(Request request, Function<Resources.Resource, Response> action) {
+    private CompletionStage<Response> withSession(Request request, Function<Resources.Resource, CompletionStage<Response>> action) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     Resources.Resource resource = resources.find(request.param("name"));
@@ -166,15 +166,18 @@ public final class Signalling {
                     }
                     String owner = signposts.ownerOf(request.param("name"));
                     return owner == null
-                            ? Response.text(404, "there is no such session\n")
-                            : Response.empty(307).withHeader("Location", owner + request.path());
+                            ? Response.text(404, "there is no such session\n").now()
+                            : Response.empty(307).withHeader("Location", owner + request.path()).now();
                 },
-                loop);
+                loop).thenCompose(Function.identity());
     }
 
-    private static Response delete(Resources.Resource resource) {
-        resource.session().close();
-        return Response.empty(200);
+    private static CompletionStage<Response> delete(Resources.Resource resource) {
+        CompletableFuture<Boolean> forGood = new CompletableFuture<>();
+        resource.session().closeForGood(forGood::complete);
+        return forGood.thenApply(sure -> sure
+                ? Response.empty(200)
+                : Response.text(500, "it has ended, but the node's disk fails, so a restart may bring it back\n"));
     }
 
     /** A lite agent learns the client's addresses from its checks, so trickled candidates need no action. */

@@ -26,7 +26,7 @@ public final class RtpPort implements Machine {
     /** How far above a node's first port this one is. */
     public static final int OFFSET = 6;
 
-    private static final long FORGET_AFTER_NS = 3600 * Timing.SECOND;
+    static final long FORGET_AFTER_NS = 3600 * Timing.SECOND;
     private static final long SWEEP_INTERVAL_NS = 60 * Timing.SECOND;
     private static final long LOOK_EVERY_NS = 10 * Timing.MS;
     private static final long LONGEST_WATCH_NS = Timing.SECOND;

@@ -51,6 +51,7 @@ public final class Resources {
             bySession.remove(session);
             if (follower != null) {
                 follower.onEnded(reason, retryMs);
+                follower = null;
             }
         }
     }
@@ -67,15 +68,21 @@ public final class Resources {
 
     /** A session that is opened again, as a repeated RTP registration is, keeps its name. */
     public Resource add(Session session, String iceFragment) {
-        return bySession.computeIfAbsent(session, _ -> named(session, iceFragment));
+        Resource known = bySession.get(session);
+        return known != null ? known : add(session, iceFragment, newName());
     }
 
-    private Resource named(Session session, String iceFragment) {
+    public Resource add(Session session, String iceFragment, String name) {
+        Resource resource = new Resource(name, session, iceFragment);
+        byName.put(name, resource);
+        bySession.put(session, resource);
+        return resource;
+    }
+
+    public String newName() {
         byte[] secret = new byte[16];
         env.random().nextBytes(secret);
-        Resource resource = new Resource(node + "." + HexFormat.of().formatHex(secret), session, iceFragment);
-        byName.put(resource.name, resource);
-        return resource;
+        return node + "." + HexFormat.of().formatHex(secret);
     }
 
     public @Nullable Resource find(String name) {

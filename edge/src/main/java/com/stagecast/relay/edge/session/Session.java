@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.session;
 
+import java.util.function.Consumer;
 /** One client's stay on an edge, as a listener or a speaker. Use it on the voice server's thread. */
 public interface Session {
     Status status();
@@ -14,6 +15,12 @@ public interface Session {
 
     /** Ends it at the client's wish. */
     void close();
+
+    /** The same, and then says whether it is sure not to come back with the node's next run. */
+    default void closeForGood(Consumer<Boolean> done) {
+        close();
+        done.accept(true);
+    }
 
     /**
      * What a client is told about its session.

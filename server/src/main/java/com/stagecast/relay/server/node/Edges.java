@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import java.nio.file.Path;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
@@ -19,7 +20,7 @@ import java.io.IOException;
 final class Edges {
     private Edges() {}
 
-    static Edge start(NodeConfig config, EdgeUrls urls, MachineLoop loop, NodeContext context, VoiceServer voice)
+    static Edge start(NodeConfig config, Path data, EdgeUrls urls, MachineLoop loop, NodeContext context, VoiceServer voice)
             throws IOException {
         Address bound = config.bindOf(Role.VOICE);
         EdgeSettings settings = config.edge();
@@ -33,6 +34,7 @@ final class Edges {
         };
         // Made here, since the voice thread is already dialling its cell.
         DtlsIdentity identity = new DtlsIdentity();
-        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, identity, ports));
+        LedgerFile ledger = new LedgerFile(data.resolve("rtp-registrations"));
+        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, identity, ports, ledger));
     }
 }

@@ -215,7 +215,7 @@ public final class RunningNode implements AutoCloseable {
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
         Counters counters = health.counters("edge");
-        Routes routes = Edges.start(config, edgeUrls, loop, voice.context(), voice.machine())
+        Routes routes = Edges.start(config, dir.data(config.name()), edgeUrls, loop, voice.context(), voice.machine())
                 .routes(counters);
         if (config.edge().demoBackend()) {
             keep(new DemoBackend(dir, credentials, routes));

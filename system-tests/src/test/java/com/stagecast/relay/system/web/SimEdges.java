@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.web;
 
+import java.util.function.Consumer;
+import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -35,6 +37,7 @@ final class SimEdges {
     private final BlockingQueue<Runnable> fromHandshakes = new LinkedBlockingQueue<>();
     private final Map<String, Edge> edges = new HashMap<>();
     private final Map<String, List<SimProcess>> sockets = new HashMap<>();
+    private final Map<String, Disk> disks = new HashMap<>();
     private int lastPort = 30_000;
 
     /** How far behind every sender thread is. */
@@ -63,7 +66,7 @@ final class SimEdges {
                         node.machine(VoiceServer.class),
                         config,
                         new DtlsIdentity(),
-                        port -> open(node, port)));
+                        port -> open(node, port), disks.computeIfAbsent(node.node().name(), _ -> new Disk())));
     }
 
     Edge on(Node node) {
@@ -122,6 +125,21 @@ final class SimEdges {
                 return socket.nowNs() + 2 * Timing.MS;
             }
         };
+    }
+
+    private static final class Disk implements Ledger.Store {
+        private String text = "";
+
+        @Override
+        public String found() {
+            return text;
+        }
+
+        @Override
+        public void replace(String next, Consumer<Boolean> done) {
+            text = next;
+            done.accept(true);
+        }
     }
 
     /** A socket that lives on the clock of another process. */

@@ -42,7 +42,7 @@ final class Studio {
     final SimCluster cluster;
     BiPredicate<Address, Address> lost = (_, _) -> false;
 
-    private final SimEdges edges;
+    final SimEdges edges;
     private final List<Address> apps = new ArrayList<>();
     private final List<Heard> heard = new ArrayList<>();
 
