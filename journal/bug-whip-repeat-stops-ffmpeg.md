@@ -8,8 +8,11 @@
 
 **Fix.** A flight is one datagram. That mends the loss of the node's flight.
 
-**Still open.** ffmpeg stops if its round trip is over 250 ms, or its own last flight is lost. Waiting the second that RFC 6347 advises before a repeat mended the far link. But the browser test of a hand-off, which runs on nodes that have just started, then heard nothing in 3 runs of 4, against none of 2 without the wait. The cause was not found, and the wait was taken out.
+That left a round trip of over 250 ms, and the loss of ffmpeg's own last flight, which it never repeats. Waiting the second that RFC 6347 advises before any repeat mended the far link, but a browser test on new nodes then heard nothing in 3 runs of 4, for a cause that was not found.
 
-**Cost.** None.
+Now only the node's last flight waits: for the time that its hello took, and 400 ms. The node knows the keys once it has written that flight (RFC 7918), so the first packet that opens under them secures the connection, and ends the repeats.
+With real ffmpeg behind a relay, at round trips of 0 to 600 ms and with each flight lost in turn, all ten cases were heard whole. 0.2.0 was silent in six of ten.
+
+**Cost.** If the node's last flight is lost, it is repeated after 750 ms, where it was after 250.
 
 **Test.** `DtlsSessionTest`.

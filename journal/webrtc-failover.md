@@ -73,7 +73,7 @@ the other gap, a second encoder's, in the simulation.
 
 ## A second takeover
 
-It is not built. Only the first of these was tried; the others are reasoning.
+The third of these [has since been built](bug-stock-player-outlives-one-loss.md), with more shares than the two above. At the time only the first of these was tried; the others are reasoning.
 
 | Option | Why not |
 |---|---|

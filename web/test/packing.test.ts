@@ -35,6 +35,7 @@ test("a stock player decodes speech at three frames a packet, through a hand-off
     const timesMs = await page.evaluate(() => probe.packetsMs);
     const steps = timesMs.slice(1).map((timeMs, i) => timeMs - (timesMs[i] ?? 0));
     assert.ok(steps.filter((step) => step >= PACKET_MS).length > steps.length / 2, "most packets hold three frames");
+    assert.ok((await page.evaluate(() => probe.framesMs.length)) > 2 * timesMs.length, "as their first bytes say too");
     assert.deepEqual(await page.evaluate(() => probe.states), ["connecting", "connected"]);
   } finally {
     await studio.close();

@@ -84,16 +84,16 @@ test("a stock player plays on from the standby when its server is killed", async
   await sleep(Number(process.env.KILL_AFTER_MS ?? 0));
 
   const before = await page.evaluate(() => probe.stockStats());
-  const from = await page.evaluate(() => probe.packetsMs.length);
+  const from = await page.evaluate(() => probe.framesMs.length);
   await studio.kill(t, "cell-2-3");
   // Ten seconds of audio are long enough for the browser to give up on the dead address.
-  await eventually("packets", () => page.evaluate((least) => probe.packetsMs.length > least, from + 10_000 / FRAME_MS));
+  await eventually("packets", () => page.evaluate((least) => probe.framesMs.length > least, from + 10_000 / FRAME_MS));
   const concealedMs = (await page.evaluate(() => probe.stockStats())).concealedMs - before.concealedMs;
 
   t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
   assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
   // No frame is sent once it is too old, so the wait for one is at most that age plus the audio that was skipped.
-  const heardMs = await page.evaluate((first) => [...new Set(probe.packetsMs.slice(first))], from - 1);
+  const heardMs = await page.evaluate((first) => [...new Set(probe.framesMs.slice(first))], from - 1);
   const stepMs = longestStepMs(heardMs);
   const missingMs = Math.max(...heardMs) - Math.min(...heardMs) - FRAME_MS * (heardMs.length - 1);
   assert.ok(missingMs < PROMISED_GAP_MS, `${missingMs} ms of audio never came`);

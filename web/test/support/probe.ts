@@ -17,7 +17,11 @@ const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProces
 
 const TAP = `onrtctransform = ({ transformer }) => {
   const transform = (frame, out) => {
-    postMessage(frame.getMetadata().rtpTimestamp);
+    // A loaded server puts several frames of 20 ms in a packet (RFC 6716, 3.2).
+    const { rtpTimestamp, mimeType } = frame.getMetadata();
+    const [toc, count] = new Uint8Array(frame.data);
+    const frames = mimeType === "audio/opus" ? [1, 2, 2, count & 63][toc & 3] : 1;
+    postMessage([rtpTimestamp / 48, frames]);
     out.enqueue(frame);
   };
   transformer.readable.pipeThrough(new TransformStream({ transform })).pipeTo(transformer.writable);
@@ -30,6 +34,8 @@ export class Probe {
   frames: { sequence: number; atMs: number }[] = [];
   /** Where each packet that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
+  /** The same for each frame in them. */
+  framesMs: number[] = [];
   decodedAtMs: number[] = [];
   listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
@@ -41,7 +47,10 @@ export class Probe {
     this.#peer = peer;
     const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
     const tap = new Worker(URL.createObjectURL(new Blob([TAP], { type: "text/javascript" })));
-    tap.onmessage = ({ data }) => this.packetsMs.push(data / 48);
+    tap.onmessage = ({ data: [atMs, frames] }) => {
+      this.packetsMs.push(atMs);
+      for (let i = 0; i < frames; i++) this.framesMs.push(atMs + 20 * i);
+    };
     receiver.transform = new RTCRtpScriptTransform(tap);
     this.#stream = new MediaStream([receiver.track]);
     document.body.append(Object.assign(new Audio(), { autoplay: true, srcObject: this.#stream }));

@@ -1,7 +1,5 @@
 package com.stagecast.relay.edge;
 
-import com.stagecast.relay.edge.ingest.Registrations;
-import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.http.AnyOrigin;
@@ -9,7 +7,9 @@ import com.stagecast.relay.edge.http.RoomPage;
 import com.stagecast.relay.edge.http.Signalling;
 import com.stagecast.relay.edge.http.Signposts;
 import com.stagecast.relay.edge.ingest.Ingest;
+import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.edge.ingest.Ports;
+import com.stagecast.relay.edge.ingest.Registrations;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.ingest.Whip;
 import com.stagecast.relay.edge.sdp.Description;
@@ -47,7 +47,13 @@ public final class Edge implements Signalling.Openers {
     private final Resources resources;
     private final @Nullable Registrations rtp;
 
-    public Edge(NodeContext context, VoiceServer voice, EdgeConfig config, DtlsIdentity identity, Ports ports, Ledger.Store store)
+    public Edge(
+            NodeContext context,
+            VoiceServer voice,
+            EdgeConfig config,
+            DtlsIdentity identity,
+            Ports ports,
+            Ledger.Store store)
             throws IOException {
         this.context = context;
         this.voice = voice;

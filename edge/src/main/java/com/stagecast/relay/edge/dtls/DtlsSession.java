@@ -1,8 +1,8 @@
 package com.stagecast.relay.edge.dtls;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,10 +1,9 @@
 package com.stagecast.relay.edge.dtls;
 
-import com.stagecast.relay.protocol.wire.Writer;
-import org.bouncycastle.tls.SecurityParameters;
 import com.stagecast.relay.edge.rtp.SrtpKey;
 import com.stagecast.relay.edge.rtp.SrtpKey.Profile;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -24,6 +23,7 @@ import org.bouncycastle.tls.DefaultTlsClient;
 import org.bouncycastle.tls.DefaultTlsServer;
 import org.bouncycastle.tls.ExporterLabel;
 import org.bouncycastle.tls.ProtocolVersion;
+import org.bouncycastle.tls.SecurityParameters;
 import org.bouncycastle.tls.TlsAuthentication;
 import org.bouncycastle.tls.TlsContext;
 import org.bouncycastle.tls.TlsCredentials;
@@ -74,8 +74,14 @@ final class Negotiation {
         if (agreed == null || agreed.getMasterSecret() == null) {
             return null;
         }
-        byte[] randoms = new Writer().raw(agreed.getClientRandom()).raw(agreed.getServerRandom()).toBytes();
-        return split(TlsUtils.PRF(agreed, agreed.getMasterSecret(), ExporterLabel.dtls_srtp, randoms, materialBytes()).extract(), false);
+        byte[] randoms = new Writer()
+                .raw(agreed.getClientRandom())
+                .raw(agreed.getServerRandom())
+                .toBytes();
+        return split(
+                TlsUtils.PRF(agreed, agreed.getMasterSecret(), ExporterLabel.dtls_srtp, randoms, materialBytes())
+                        .extract(),
+                false);
     }
 
     private void checkPeer(@Nullable Certificate chain) throws IOException {

@@ -64,7 +64,11 @@ public final class Signalling {
         routes.add("PUT", "/v1/rtp/{ssrc}", this::onRtp);
         routes.add("GET", "/v1/servers", _ -> CompletableFuture.supplyAsync(this::servers, loop));
         routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
-        routes.add("PATCH", SESSIONS + "{name}", request -> withSession(request, resource -> patch(request, resource).now()));
+        routes.add(
+                "PATCH",
+                SESSIONS + "{name}",
+                request -> withSession(
+                        request, resource -> patch(request, resource).now()));
         // OBS puts a relative Location in place of the whole path.
         routes.add("DELETE", "/sessions/{name}", request -> withSession(request, Signalling::delete));
         for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
@@ -157,19 +161,24 @@ public final class Signalling {
         return request.params().containsKey("ssrc") ? "../sessions/" : "sessions/";
     }
 
-    private CompletionStage<Response> withSession(Request request, Function<Resources.Resource, CompletionStage<Response>> action) {
+    private CompletionStage<Response> withSession(
+            Request request, Function<Resources.Resource, CompletionStage<Response>> action) {
         return CompletableFuture.supplyAsync(
-                () -> {
-                    Resources.Resource resource = resources.find(request.param("name"));
-                    if (resource != null) {
-                        return action.apply(resource);
-                    }
-                    String owner = signposts.ownerOf(request.param("name"));
-                    return owner == null
-                            ? Response.text(404, "there is no such session\n").now()
-                            : Response.empty(307).withHeader("Location", owner + request.path()).now();
-                },
-                loop).thenCompose(Function.identity());
+                        () -> {
+                            Resources.Resource resource = resources.find(request.param("name"));
+                            if (resource != null) {
+                                return action.apply(resource);
+                            }
+                            String owner = signposts.ownerOf(request.param("name"));
+                            return owner == null
+                                    ? Response.text(404, "there is no such session\n")
+                                            .now()
+                                    : Response.empty(307)
+                                            .withHeader("Location", owner + request.path())
+                                            .now();
+                        },
+                        loop)
+                .thenCompose(Function.identity());
     }
 
     private static CompletionStage<Response> delete(Resources.Resource resource) {

@@ -31,7 +31,8 @@ public final class Ledger {
     /** The speaker is a room's id and a participant, and the credential as in {@link Ingest#open}. */
     record Line(int ssrc, String session, String speaker, long renewedMs, String credential) {
         String write() {
-            return ssrc + " " + session + " " + URLEncoder.encode(speaker, UTF_8) + " " + renewedMs + " " + URLEncoder.encode(credential, UTF_8) + "\n";
+            return ssrc + " " + session + " " + URLEncoder.encode(speaker, UTF_8) + " " + renewedMs + " "
+                    + URLEncoder.encode(credential, UTF_8) + "\n";
         }
 
         static Line read(String text) {
@@ -39,7 +40,12 @@ public final class Ledger {
             if (words.length != 5) {
                 throw new IllegalArgumentException("not a registration");
             }
-            return new Line(Integer.parseInt(words[0]), words[1], URLDecoder.decode(words[2], UTF_8), Long.parseLong(words[3]), URLDecoder.decode(words[4], UTF_8));
+            return new Line(
+                    Integer.parseInt(words[0]),
+                    words[1],
+                    URLDecoder.decode(words[2], UTF_8),
+                    Long.parseLong(words[3]),
+                    URLDecoder.decode(words[4], UTF_8));
         }
     }
 
@@ -74,10 +80,12 @@ public final class Ledger {
         writing = true;
         List<Consumer<Boolean>> served = List.copyOf(waiting);
         waiting.clear();
-        store.replace(lines.get().stream().map(Line::write).collect(Collectors.joining()), saved -> env.post(() -> {
-            writing = false;
-            served.forEach(each -> each.accept(saved));
-            writeIfIdle();
-        }));
+        store.replace(
+                lines.get().stream().map(Line::write).collect(Collectors.joining()),
+                saved -> env.post(() -> {
+                    writing = false;
+                    served.forEach(each -> each.accept(saved));
+                    writeIfIdle();
+                }));
     }
 }

@@ -54,7 +54,10 @@ public final class Registrations {
     }
 
     private List<Ledger.Line> lines() {
-        return bySsrc.values().stream().map(each -> each.line).filter(Objects::nonNull).toList();
+        return bySsrc.values().stream()
+                .map(each -> each.line)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private Registration add(int ssrc, String name, String speaker) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.session;
 
 import java.util.function.Consumer;
+
 /** One client's stay on an edge, as a listener or a speaker. Use it on the voice server's thread. */
 public interface Session {
     Status status();

@@ -1,12 +1,12 @@
 package com.stagecast.relay.edge.dtls;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -56,7 +56,8 @@ class DtlsSessionTest {
     @Test
     @Timeout(60)
     void theClientsLastFlightIsOneDatagram() throws InterruptedException {
-start();        while (!client.secured || !server.secured) {
+        start();
+        while (!client.secured || !server.secured) {
             machine.take().run();
         }
 

@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import java.nio.file.Path;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
@@ -15,12 +14,14 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** Puts the edges on a voice server's thread. */
 final class Edges {
     private Edges() {}
 
-    static Edge start(NodeConfig config, Path data, EdgeUrls urls, MachineLoop loop, NodeContext context, VoiceServer voice)
+    static Edge start(
+            NodeConfig config, Path data, EdgeUrls urls, MachineLoop loop, NodeContext context, VoiceServer voice)
             throws IOException {
         Address bound = config.bindOf(Role.VOICE);
         EdgeSettings settings = config.edge();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,8 @@ class RtpRestartTest {
     @Test
     void isHeardAgainAfterEachRestartThoughItsTokenHasExpired() throws IOException {
         long nowMs = studio.cluster.wallMs();
-        String token = studio.cluster.token(new Claims("cy", "final", Claims.Access.SPEAKER, nowMs - 100_000, nowMs - 55_000));
+        String token =
+                studio.cluster.token(new Claims("cy", "final", Claims.Access.SPEAKER, nowMs - 100_000, nowMs - 55_000));
         studio.edges.on(encoder.node).registerRtp(1, token, encoder);
         studio.run(10_000);
 
@@ -35,6 +37,19 @@ class RtpRestartTest {
 
             assertThat(studio.gapMsSince(studio.now() - 1000 * MS)).isLessThan(100);
         }
+    }
+
+    @Test
+    @KnownIssue("the gap while its node is away")
+    void isHeardWhileItsNodeIsAway() {
+        long sinceNs = studio.now();
+
+        studio.edges.kill(encoder.node);
+        studio.run(2000);
+
+        assertThat(studio.gapMsSince(sinceNs))
+                .as("the gap while its node is away")
+                .isLessThan(500);
     }
 
     @ParameterizedTest

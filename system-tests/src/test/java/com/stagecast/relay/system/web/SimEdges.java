@@ -1,13 +1,12 @@
 package com.stagecast.relay.system.web;
 
-import java.util.function.Consumer;
-import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
@@ -29,6 +28,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Gives every voice server of a simulated cluster its edges. Only DTLS handshakes run on real threads. */
 final class SimEdges {
@@ -66,7 +66,8 @@ final class SimEdges {
                         node.machine(VoiceServer.class),
                         config,
                         new DtlsIdentity(),
-                        port -> open(node, port), disks.computeIfAbsent(node.node().name(), _ -> new Disk())));
+                        port -> open(node, port),
+                        disks.computeIfAbsent(node.node().name(), _ -> new Disk())));
     }
 
     Edge on(Node node) {

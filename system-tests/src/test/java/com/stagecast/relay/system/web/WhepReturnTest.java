@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -50,6 +51,19 @@ class WhepReturnTest {
         show.run(1000);
 
         assertHeardWhole(show);
+    }
+
+    @Test
+    @KnownIssue("the gap with both of its servers gone")
+    void outlivesTheLossOfItsStandbyWhileItsFirstServerIsStillAway() throws Exception {
+        Show show = new Show(1);
+        show.edges.kill(show.owner);
+        show.run(5000);
+
+        show.edges.kill(show.standby);
+        show.run(2000);
+
+        assertThat(show.gapMs()).as("the gap with both of its servers gone").isLessThan(500);
     }
 
     @Test

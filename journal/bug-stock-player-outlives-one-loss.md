@@ -1,0 +1,20 @@
+# A stock WHEP player outlived one lost server and no second
+
+**Found by.** A model-run reading of the docs, and then a test in Chromium.
+
+**How it showed.** The documented rolling deploy disconnected it. One whose standby had restarted got no takeover at all. A drain cut a player with one address after 2 s, if others shared its cohort.
+
+**Cause.** A player knows two servers, and nothing made the one that came back its standby again. That server has forgotten which packet indexes it used, and an index is a nonce.
+
+**Fix.** A standby that takes over for good becomes the owner. An owner sends the other server, whenever that is back, the player's addresses. That server checks them, which revives the browser's candidate pair, and is then given the keys.
+
+The indexes have 14 shares, where they had two. Each run of a server gets the next share of its parity from the other server, and nobody touches a former one. A server has one part in a cohort at a time, so no share is given twice.
+A server that drains keeps the path open but takes no share. A standby passes the player's reports on, since a browser goes back to its first address when that answers. An owner whose cohort is taken keeps the players that the standby never had.
+
+Ways to have no limit were argued, and dropped. A bound on what the dead server used, from the time or from the player's reports, fails when both have sent through a partition. A new SSRC is a new stream to the player. A record on disk can be lost or put back.
+
+**Still open.** A player is lost with both of its servers, and each may come back six times. Firefox and real NATs were not tried.
+
+**Cost.** While one server is away, the sequence jumps every 1,024 packets, where it did every 8,192. GStreamer paused for its jitter buffer at a takeover's jump, and may at these. Sending a packet does no more work than before.
+
+**Test.** `WhepReturnTest` and `NumberingTest`. Real Chromium stayed `connected` through four drains with restarts and four kills, one with 40 s away. Its packet count, read every 100 ms, rose at each reading.
