@@ -15,4 +15,4 @@ the first every seat of a reader who is a minute behind, the second every seat o
 
 **Cost.** A cursor has one more part, and a snapshot one more number at its end. Somebody who is listed again under a generation over a minute old may be reported with a higher one, which takes a commit.
 
-**Tests.** `WrongClockTest.aLookUpShowsTheLaterJoin…` and `PresenceTest.takesThemInEvenIf…`. The older tests of fast clocks now step every clock, since one cell's no longer makes a generation fast.
+**Tests.** `WrongClockTest.aLookUpShowsTheLaterJoin…` and `PresenceTest.takesThemInEvenIf…`. The older tests of fast clocks run with one cell's stepped, and with every clock, since one cell's no longer makes a generation fast.

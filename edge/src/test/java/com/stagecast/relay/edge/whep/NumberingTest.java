@@ -25,6 +25,18 @@ class NumberingTest {
         }
     }
 
+    @Property(seed = "1", tries = 200)
+    void twoServersThatStayTogetherNeverTakeTheSameIndex(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        BitSet taken = new BitSet();
+        Run owner = new Run(Numbering.ofOwner());
+        owner.numbering.grant();
+        Run standby = standbyOf(owner);
+        for (int step = 0; step < 300; step++) {
+            step(owner, standby, 5000, random, taken);
+        }
+    }
+
     /** Either server sends at any time or is lost and comes back, and any message is delivered late, twice or never. */
     @Property(seed = "1", tries = 200)
     void noTwoServersEverTakeTheSameIndex(@ForAll long seed) {
@@ -34,12 +46,9 @@ class NumberingTest {
         take(owner.numbering, random.nextInt(20_000), taken);
 
         while (owner.numbering.grant()) {
-            Run standby = new Run(Numbering.ofStandby());
-            standby.numbering.onGranted(owner.numbering.othersShare(), owner.numbering.ownShare());
-            owner.marks.add(owner.numbering.passed());
-            standby.numbering.overtake(owner.marks.getLast());
+            Run standby = standbyOf(owner);
             for (int step = random.nextInt(60); step > 0; step--) {
-                step(owner, standby, random, taken);
+                step(owner, standby, 3000, random, taken);
             }
             owner = random.nextBoolean() ? owner : standby;
             take(owner.numbering, random.nextInt(3000), taken);
@@ -62,10 +71,18 @@ class NumberingTest {
         }
     }
 
-    private static void step(Run owner, Run standby, SplittableRandom random, BitSet taken) {
+    private static Run standbyOf(Run owner) {
+        Run standby = new Run(Numbering.ofStandby());
+        standby.numbering.onGranted(owner.numbering.othersShare(), owner.numbering.ownShare());
+        owner.marks.add(owner.numbering.passed());
+        standby.numbering.overtake(owner.marks.getLast());
+        return standby;
+    }
+
+    private static void step(Run owner, Run standby, int burst, SplittableRandom random, BitSet taken) {
         switch (random.nextInt(6)) {
-            case 0 -> take(owner.numbering, random.nextInt(3000), taken);
-            case 1 -> take(standby.numbering, random.nextInt(3000), taken);
+            case 0 -> take(owner.numbering, random.nextInt(burst), taken);
+            case 1 -> take(standby.numbering, random.nextInt(burst), taken);
             case 2 -> owner.marks.add(owner.numbering.passed());
             case 3 -> standby.reports.add(new Report(standby.numbering.used(), standby.numbering.passed()));
             case 4 -> standby.numbering.overtake(recent(owner.marks, random));

@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an acknowledged join guarantees, through the real SDK, voice servers and directories. */
 class AssignmentTest {
@@ -145,12 +146,14 @@ class AssignmentTest {
         assertThat(older.machine.cause()).isEqualTo(Cause.REPLACED);
     }
 
-    @Test
-    void givesTheSeatToTheLaterDeviceEvenIfTheEarlierMetAFastClock() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesTheSeatToTheLaterDeviceEvenIfTheEarlierMetAFastClock(boolean everyClock) {
         Show show = new Show(Scale.of(1, 3, 100), 1);
-        show.stepAllClocks(30_000);
-        List<Fan> earlier = show.seat(80, ONE);
-        show.stepAllClocks(-30_000);
+        List<Fan> earlier = show.withFastClocks(everyClock, ONE, () -> show.seat(80, ONE));
+        if (!everyClock) {
+            show.stepServersClocks(ONE, -30_000);
+        }
         List<Fan> later = earlier.stream()
                 .map(fan -> show.join(fan.name, ListenerOptions.DEFAULT))
                 .toList();
@@ -161,12 +164,12 @@ class AssignmentTest {
         show.assertListsExactly(later);
     }
 
-    @Test
-    void raisesTheGenerationInAnotherCellByTheReceiptAlone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheGenerationInAnotherCellByTheReceiptAlone(boolean everyClock) {
         Show show = new Show(Scale.of(2, 2, 100), 1);
-        show.stepAllClocks(30_000);
-        Fan before = show.seat(1, ONE).getFirst();
-        show.stepAllClocks(-30_000);
+        Fan before =
+                show.withFastClocks(everyClock, ONE, () -> show.seat(1, ONE).getFirst());
         before.phone.kill();
         Fan after = show.join(before.name, new ListenerOptions(TWO, before.machine.receipt()));
         show.runFor(SECOND);

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A roster that is kept by the documented recipe comes to equal the list, or is told that it has missed something. */
 class PresenceTest {
@@ -83,10 +84,11 @@ class PresenceTest {
         assertAllHave(List.of(late, early), "ann");
     }
 
-    @Test
-    void takesInSomebodyWhoHasLeftACellWithAFastClock() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesInSomebodyWhoHasLeftACellWithAFastClock(boolean everyClock) {
         show = new Show(Scale.of(2, 2, 100), 1);
-        List<Roster> roster = List.of(seeAnnLeaveACellWithAFastClock());
+        List<Roster> roster = List.of(seeAnnLeaveACellWithAFastClock(everyClock));
 
         Fan back = seat("ann", ONE);
         assertAllHave(roster, "ann");
@@ -95,10 +97,11 @@ class PresenceTest {
         assertAllHave(roster);
     }
 
-    @Test
-    void takesThemInEvenIfItsReaderThenPausesForOverAMinute() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesThemInEvenIfItsReaderThenPausesForOverAMinute(boolean everyClock) {
         show = new Show(Scale.of(2, 2, 100), 1);
-        Roster roster = seeAnnLeaveACellWithAFastClock();
+        Roster roster = seeAnnLeaveACellWithAFastClock(everyClock);
 
         seat("ann", ONE);
         show.runFor(80 * SECOND);
@@ -172,11 +175,13 @@ class PresenceTest {
         assertAllHave(rosters);
     }
 
-    private Roster seeAnnLeaveACellWithAFastClock() {
-        show.stepAllClocks(30_000);
-        Roster roster = new Roster(show);
-        seat("ann", TWO).leave();
-        show.stepAllClocks(-30_000);
+    private Roster seeAnnLeaveACellWithAFastClock(boolean everyClock) {
+        Roster roster = show.withFastClocks(everyClock, TWO, () -> {
+            Roster reader = new Roster(show);
+            seat("ann", TWO).leave();
+            show.runFor(SECOND);
+            return reader;
+        });
         assertAllHave(List.of(roster));
         return roster;
     }

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -161,8 +162,25 @@ final class Show {
         return rig.injector().inject(fault, victims);
     }
 
+    /** Acts while clocks are 30 s fast: every node's, which are then set right, or those of a cell's servers, which are not. */
+    <T> T withFastClocks(boolean everyClock, String cell, Supplier<T> act) {
+        if (!everyClock) {
+            stepServersClocks(cell, 30_000);
+            return act.get();
+        }
+        stepAllClocks(30_000);
+        T result = act.get();
+        stepAllClocks(-30_000);
+        return result;
+    }
+
+    void stepServersClocks(String cell, long byMs) {
+        nodes(Role.VOICE, cell)
+                .forEach(node -> cluster.node(node.name()).process().stepWallClock(byMs));
+    }
+
     /** Steps every node's wall clock, and waits until the cluster's has followed. */
-    void stepAllClocks(long byMs) {
+    private void stepAllClocks(long byMs) {
         rig.nodes().forEach(node -> cluster.node(node.name()).process().stepWallClock(byMs));
         runFor(2 * SECOND);
     }
