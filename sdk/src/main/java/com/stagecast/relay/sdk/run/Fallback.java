@@ -7,8 +7,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -46,6 +48,7 @@ final class Fallback {
     private long spreadAtNs = Long.MIN_VALUE;
     private int trialTurn;
     private int tunnelTurn;
+    private int moveTurn;
     private boolean distrustReported;
 
     /** A datagram, and the address at the far end. */
@@ -121,7 +124,7 @@ final class Fallback {
         return arrival;
     }
 
-    /** Also parts tunnels that share a gateway. */
+    /** Also parts tunnels that one loss would end together. */
     void closeSilent(long nowNs) {
         spread(nowNs);
         for (Iterator<Route> each = routes.values().iterator(); each.hasNext(); ) {
@@ -137,8 +140,8 @@ final class Fallback {
     }
 
     /**
-     * Parts two servers' tunnels that share a gateway, as they do once the other has been away, so that a speaker's lanes
-     * do not stop with one node. The old tunnel carries on until the new one is open.
+     * Parts two servers' tunnels that share a gateway or a host, as they may once a gateway has been away, so that a speaker's
+     * lanes do not stop with one machine. The old tunnel carries on until the new one is open.
      */
     private void spread(long nowNs) {
         if (move != null && move.tunnel.isOpenAtItsGateway()) {
@@ -158,16 +161,18 @@ final class Fallback {
     }
 
     private void startMove(long nowNs) {
-        Map<Address, String> unused = gateways.inUse();
-        Route crowded = null;
+        List<Way> present = new ArrayList<>();
         for (Route route : routes.values()) {
-            boolean counts = route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway);
-            if (counts && unused.remove(route.gateway) == null) {
-                crowded = route;
+            if (route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway)) {
+                present.add(new Way(route.to, route.gateway));
             }
         }
-        if (crowded != null && !unused.isEmpty()) {
-            move = open(crowded.to, inTurn(unused, tunnelTurn++), unused, nowNs);
+        present.sort(Comparator.comparing(way -> way.to().toString())); // the routes' order changes with each use
+        Map<Address, String> urls = gateways.inUse();
+        List<Way> safer = Way.saferThan(present, urls.keySet());
+        if (!safer.isEmpty()) {
+            Way next = safer.get(moveTurn++ % safer.size()); // in turn, so that a dead gateway is passed over
+            move = open(next.to(), next.gateway(), urls, nowNs);
         }
     }
 

@@ -15,27 +15,38 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FallbackTest {
     private static final List<Address> BROKERS = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000001, 2));
 
+    private List<Address> brokers = BROKERS;
     private long nowNs;
 
     /** While it is up, it carries tunnels, and answers whatever comes through them. */
     private static final class Door implements AutoCloseable {
-        final ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
-        final Address address = Address.of((InetSocketAddress) server.getLocalSocketAddress());
-        final String url = "http://127.0.0.1:" + server.getLocalPort();
-        final AtomicInteger tunnels = new AtomicInteger();
+        final ServerSocket server;
+        final Address address;
+        final String url;
+        final List<String> tunnels = new CopyOnWriteArrayList<>();
         volatile boolean up;
 
         Door(boolean up) throws IOException {
+            this(1, up);
+        }
+
+        Door(int host, boolean up) throws IOException {
+            server = new ServerSocket(0, 8, InetAddress.getByName("127.0.0." + host));
+            address = Address.of((InetSocketAddress) server.getLocalSocketAddress());
+            url = "http://" + address;
             this.up = up;
             new Thread(this::serve).start();
         }
@@ -52,17 +63,19 @@ class FallbackTest {
         }
 
         private void carry(Socket client) throws IOException {
-            String key = WebSocket.readHead(client.getInputStream()).replaceAll("(?s).*Key: (\\S+).*", "$1");
+            String request = WebSocket.readHead(client.getInputStream());
+            String to = request.replaceAll("(?s).*/tunnel/(\\S+).*", "$1");
+            String key = request.replaceAll("(?s).*Key: (\\S+).*", "$1");
             String head = "HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: " + WebSocket.acceptanceOf(key) + "\r\n\r\n";
             client.getOutputStream().write(head.getBytes(ISO_8859_1));
             client.getOutputStream().write(new byte[] {(byte) 0x81, 0});
-            tunnels.incrementAndGet();
+            tunnels.add(to);
             try {
                 while (client.getInputStream().read(new byte[100]) > 0) {
                     client.getOutputStream().write(new byte[] {(byte) 0x82, 1, Datagram.SEALED});
                 }
             } finally {
-                tunnels.decrementAndGet();
+                tunnels.remove(to);
             }
         }
 
@@ -81,13 +94,45 @@ class FallbackTest {
                     new Trust(SigningKey.generate(new Random(1)).publicKey()),
                     Map.of(steady.address, steady.url, restarted.address, restarted.url));
             Fallback fallback = new Fallback(relay, new Counters(), () -> {});
-            speakUntil(fallback, () -> steady.tunnels.get() == 2);
+            speakUntil(fallback, () -> steady.tunnels.size() == 2);
 
             restarted.up = true;
 
-            speakUntil(fallback, () -> steady.tunnels.get() == 1 && restarted.tunnels.get() == 1);
+            speakUntil(fallback, () -> steady.tunnels.size() == 1 && restarted.tunnels.size() == 1);
             fallback.close();
         }
+    }
+
+    /** The brokers are on hosts 1 and 2. The doors are first taken in the order given. */
+    @ParameterizedTest
+    @CsvSource({"2, 1", "3, 1", "2, 3"})
+    void noHostIsOnBothLanesPaths(int firstHost, int secondHost) throws Exception {
+        brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
+        try (Door first = new Door(firstHost, true);
+                Door second = new Door(secondHost, true)) {
+            Fallback fallback = new Fallback(relayAt(first, second), new Counters(), () -> {});
+
+            speakUntil(fallback, () -> carries(second, 0) && carries(first, 1));
+            fallback.close();
+        }
+    }
+
+    @Test
+    void aLaneLeavesTheOthersHostThoughTheDoorOnItsOwnIsDown() throws Exception {
+        brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
+        try (Door first = new Door(1, true);
+                Door neighbour = new Door(1, true);
+                Door dead = new Door(2, false);
+                Door apart = new Door(3, true)) {
+            Fallback fallback = new Fallback(relayAt(first, neighbour, dead, apart), new Counters(), () -> {});
+
+            speakUntil(fallback, () -> carries(first, 0) && carries(apart, 1) && neighbour.tunnels.isEmpty());
+            fallback.close();
+        }
+    }
+
+    private boolean carries(Door door, int lane) {
+        return door.tunnels.equals(List.of(brokers.get(lane).toString()));
     }
 
     @Test
@@ -111,21 +156,25 @@ class FallbackTest {
             Fallback fallback = new Fallback(relayAt(dead), new Counters(), () -> {});
             fallback.send(learned.address, new byte[] {Datagram.LOCATE}, 1, nowNs);
 
-            speakUntil(fallback, () -> learned.tunnels.get() == 2);
+            speakUntil(fallback, () -> learned.tunnels.size() == 2);
             fallback.close();
         }
     }
 
-    private static Relay relayAt(Door door) {
+    private static Relay relayAt(Door... doors) {
         Trust trust = new Trust(SigningKey.generate(new Random(1)).publicKey());
-        return new Relay(List.of(door.address), trust, Map.of(door.address, door.url));
+        Map<Address, String> urls = new LinkedHashMap<>();
+        for (Door door : doors) {
+            urls.put(door.address, door.url);
+        }
+        return new Relay(List.copyOf(urls.keySet()), trust, urls);
     }
 
     private void speakUntil(Fallback fallback, BooleanSupplier done) throws InterruptedException {
         boolean isDone = false;
         for (int turn = 0; turn < 2000 && !isDone; turn++) {
             nowNs += 20 * Timing.MS;
-            BROKERS.forEach(broker -> fallback.send(broker, new byte[] {Datagram.SEALED}, 1, nowNs));
+            brokers.forEach(broker -> fallback.send(broker, new byte[] {Datagram.SEALED}, 1, nowNs));
             while (fallback.receive(nowNs) != null) {
                 // Hearing it keeps the tunnel.
             }
