@@ -118,6 +118,22 @@ class SpeakerTest {
     }
 
     @Test
+    void aMutedApplicationKeepsAnEncoderOffTheAirUntilItIsOutOfTouch() {
+        Stage.Caster app = stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(SECOND);
+        Stage.Caster encoder = stage.ann(new SpeakerOptions(0, true));
+        app.talking = false;
+        stage.run(5 * SECOND);
+        assertThat(encoder.sent).isEmpty();
+
+        app.device.kill();
+        stage.run(500 * MS);
+
+        assertThat(encoder.sent).isNotEmpty();
+        assertThat(stage.finish(encoder)).containsAll(encoder.sent);
+    }
+
+    @Test
     void reachesAReplacementBrokerAfterHerTokenExpiredButCannotStartAfreshWithIt() {
         long nowMs = stage.cluster.wallMs();
         String token = stage.cluster.token(
