@@ -6,8 +6,16 @@
 
 **Cause.** Cells never talk to each other, and the registry hears of no join.
 
-**Why it is open.** No fix was built. The registry would have to follow every cell's joins, and pass each to the other cells. One cell's word could then end listeners in all the others, which is what cells exist to prevent:
-a receipt is signed by the cell that makes it, so it proves nothing here. Passing on the participant's token, for the other cell to check, would not show that the join is a new one.
-Presence no longer suffers from it: see [that entry](bug-presence-drops-listeners.md).
+**Why it is open.** No fix was built. None can be whole: two cells that reach neither each other nor the registry must both go on taking joins, so each may seat the participant. These would end the older seat later:
+
+| Way | Why not |
+|---|---|
+| The registry follows every cell's joins, and tells the cell with the older seat | `REPLACED` is final, so one cell's word could end every listener of the others, which is what cells exist to prevent. A receipt is signed by the cell that makes it, and proves nothing here |
+| The same, with the newer join's token as proof | That gives a cell no power that it lacks today. But a seat would have to keep its token, of up to 880 bytes beside a budget of 1 KiB, and loses it in any failover. The older seat must also get 10 s, in case the newer was given up. So it mends some cases, late, and puts 1.2 million joins through the registry's thread |
+| The newer device shows its token to the other cells | Six checks for each join, and no stock WHEP player would |
+| Each participant has a home cell | A door does not know who asks, and a preferred, full or failed cell overrides it |
+
+A backend that must have one device can [remove the participant](../docs/tokens.md#how-long-access-lasts), which ends both.
+Presence no longer suffers from it: see [that entry](bug-presence-drops-listeners.md). Nor does a look-up from [a wrong clock](bug-clocks-order-joins-wrongly.md).
 
 **Test.** `AssignmentTest.replacesADeviceInAnotherCell`, which is expected to fail.

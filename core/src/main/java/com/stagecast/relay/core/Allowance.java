@@ -28,6 +28,11 @@ public final class Allowance {
         spentUntilNs = rate.spend(spentUntilNs, nowNs);
     }
 
+    /** Takes the last spending back. */
+    public void refund() {
+        spentUntilNs -= rate.costNs();
+    }
+
     /** Spends once if there is room, and says whether there was. */
     public boolean trySpend(long nowNs) {
         if (isSpent(nowNs)) {

@@ -51,6 +51,7 @@ final class CellSurvey implements Cells {
         final long deadlineNs;
         final Map<String, Question<R>> unanswered = new TreeMap<>();
         final Map<Link, ReplyParts> parts = new HashMap<>();
+        final Map<Link, Integer> partsAskedFor = new HashMap<>();
         final SortedMap<String, R> replies = new TreeMap<>();
         final SortedSet<String> silent = new TreeSet<>();
         final Consumer<Replies<R>> done;
@@ -62,6 +63,9 @@ final class CellSurvey implements Cells {
         }
 
         void onPart(Link from, Reader in) {
+            if (partsAskedFor.merge(from, -1, Integer::sum) >= 0) {
+                from.excuseMessage(); // Or many readers would crowd out each other, and the cell's votes.
+            }
             Question<R> question = unanswered.get(from.cell());
             Reader whole = question == null
                     ? null
@@ -87,6 +91,7 @@ final class CellSurvey implements Cells {
         void ask() {
             askAtNs = Math.min(deadlineNs, env.nowNs() + ASK_AGAIN_NS);
             for (Link link : awaited()) {
+                partsAskedFor.put(link, ReplyParts.MAX_PARTS);
                 link.send(Objects.requireNonNull(unanswered.get(link.cell())).write(out, nonce));
             }
         }

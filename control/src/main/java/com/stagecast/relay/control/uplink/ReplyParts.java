@@ -13,7 +13,7 @@ public final class ReplyParts {
     private static final int PART_BYTES = 1150;
 
     /** Enough for {@link Question#MAX_ITEMS} of the longest names. */
-    private static final int MAX_PARTS = 64;
+    public static final int MAX_PARTS = 64;
 
     private final TreeMap<Integer, byte[]> parts = new TreeMap<>();
     private long reply;

@@ -138,6 +138,11 @@ public final class Link {
         return displaced != null && displaced.id() == sessionId;
     }
 
+    /** The message that has just come was asked for, so it does not count against what the other end may bring. */
+    public void excuseMessage() {
+        allowance.refund();
+    }
+
     Allowance allowance() {
         return allowance;
     }

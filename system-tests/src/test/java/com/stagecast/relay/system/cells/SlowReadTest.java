@@ -13,11 +13,13 @@ import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A read is answered within 3 s, however its waits add up. */
+/** A read is answered within 3 s, however its waits add up, and however many others read. */
 class SlowReadTest {
     @Test
     void aMemberThatIsLateToCatchUpWaitsLessForTheCells() {
@@ -44,6 +46,28 @@ class SlowReadTest {
         show.runFor(800 * MS);
 
         assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void manyReadersOfLongPagesDoNotMakeAHealthyCellSilent() {
+        Show show = new Show(Scale.of(1, 2, 200), 1);
+        for (int i = 0; i < 200; i++) {
+            show.join("a-long-name-".repeat(8) + i, ListenerOptions.DEFAULT);
+        }
+        show.runFor(2 * SECOND);
+        SimNode member = show.cluster.nodes(Role.REGISTRY).getFirst();
+        List<List<Answer<Read.ListenerPage>>> answers = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            answers.add(show.send(member, "", new Read.ListListeners(ROOM, "", 200)));
+            show.runFor(2 * MS);
+        }
+        show.runFor(2 * SECOND);
+
+        assertThat(answers.stream()
+                        .map(each -> ((Answer.Ok<Read.ListenerPage>) each.getFirst())
+                                .value()
+                                .silentCells()))
+                .allMatch(List::isEmpty);
     }
 
     /** Its links stay up, so it is waited for. */
