@@ -80,10 +80,14 @@ final class Applier extends BaseStateMachine {
     /** Loads the newest snapshot: at the start, and when a leader has sent one. */
     @Override
     public void reinitialize() throws IOException {
+        boolean sent = paused;
         paused = false;
         List<SingleFileSnapshotInfo> snapshots = directory.snapshots().newestFirst();
         if (!snapshots.isEmpty()) {
             SingleFileSnapshotInfo snapshot = snapshots.getFirst();
+            if (sent) {
+                directory.beforeCut(snapshot.getIndex()); // it may replace a longer log that was never committed
+            }
             Archive archive = Snapshots.read(snapshot);
             noteConfiguration(LogEntryProto.parseFrom(archive.configuration()));
             adopt(snapshot, archive);
@@ -211,6 +215,22 @@ final class Applier extends BaseStateMachine {
             onFault.accept(e);
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Ratis calls this before it drops the entries from this one on. */
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+        try {
+            directory.beforeCut(index - 1);
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            onFault.accept(e);
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    void noteSynced(long index) throws IOException {
+        directory.afterSync(index);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.raft.net.Member;
+import java.util.function.Supplier;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -54,6 +56,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     private final Env env;
     private final Keyring keys;
     private final Setup setup;
+    private final Supplier<List<Member>> file;
     private final Counter faults;
     private final ExecutorService submitter;
     private final Proposals proposals;
@@ -86,10 +89,13 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                         context.env().counters(),
                         context.env()::nowNs,
                         impairment,
-                        Setup.Tuning.STANDARD));
+                        Setup.Tuning.STANDARD),
+                () -> Group.of(context.self(), role).membersAmong(context.seeds()));
     }
 
-    RaftMember(Env env, Keyring keys, Setup setup) {
+    /** @param file the group according to the cluster file as it is now */
+    RaftMember(Env env, Keyring keys, Setup setup, Supplier<List<Member>> file) {
+        this.file = file;
         this.env = env;
         this.keys = keys;
         this.setup = setup;
@@ -162,10 +168,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
      * gone, or when the keys have changed, which no connection that is open may outlive.
      */
     private Memory live(Replica state, Memory memory) throws IOException, InterruptedException {
+        Setup setup = this.setup.renewed(file.get(), state.appliedIndex() >= 0);
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
-            Repair.Contents disk = repair(directory);
+            Repair.Contents disk = repair(setup, directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
             Solitude solitude = new Solitude(setup.name(), directory, disk);
             LoneStart.Verdict verdict =
@@ -209,7 +216,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    private Repair.Contents repair(DataDirectory directory) throws IOException {
+    private static Repair.Contents repair(Setup setup, DataDirectory directory) throws IOException {
         Repair.Contents contents = Repair.run(directory);
         for (String finding : contents.findings()) {
             LOG.warn("{} of {} found damage: {}", setup.name(), setup.group().name(), finding);

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * All that stays the same across a member's restarts.
+ * All that stays the same for one life of a member's log.
  *
  * @param seeds the group according to the cluster file, which counts only until the log lists members
  * @param clock the node's, which any thread may read
@@ -29,6 +29,12 @@ record Setup(
         LongSupplier clock,
         Impairment impairment,
         Tuning tuning) {
+
+    /** For the next start of the log in this process. A member that has had records founds no group, whatever its disk has. */
+    Setup renewed(List<Member> file, boolean hadRecords) {
+        boolean listed = file.stream().anyMatch(member -> member.name().equals(name));
+        return new Setup(group, name, listed ? file : seeds, newcomer || hadRecords, bind, path, counters, clock, impairment, tuning);
+    }
 
     /**
      * What tests vary.

@@ -182,6 +182,29 @@ class LostDiskTest {
         }
     }
 
+    @Test
+    void theFirstMemberOfAGrownGroupFoundsNoSecondWhenItsDiskIsReplacedAsItRuns() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            TestMember first = group.write("first");
+            group.seeds.addAll(List.of(TestGroup.newMember("m1"), TestGroup.newMember("m2")));
+            first.file = List.copyOf(group.seeds);
+            group.othersThan("m0").forEach(group::start);
+            group.setMembers();
+            first.diskIsFull = true;
+            var _ = first.submit("lost");
+            TestGroup.await("it to leave", () -> first.counter("log_faults_total") > 0);
+            first.cutFrom = group.othersThan("m0")::contains;
+            Disks.wipe(group.disk("m0"));
+            first.diskIsFull = false;
+
+            TestGroup.await("it to wait or to lead", () -> group.status().stream().anyMatch(it -> it.name().equals("m0")
+                    && (it.leads() || it.news().contains("an answer from m1, m2"))));
+            assertThat(first.leads()).isFalse();
+            first.cutFrom = _ -> false;
+            assertThat(group.settledLines()).contains("first");
+        }
+    }
+
     /** It is out of reach for two starts, so that its log has a higher term than the group's. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

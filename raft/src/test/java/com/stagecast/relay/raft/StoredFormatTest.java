@@ -1,5 +1,8 @@
 package com.stagecast.relay.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
+import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.raft.gate.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +164,51 @@ class StoredFormatTest {
 
         assertThat(contents.last().getIndex()).isEqualTo(1);
         assertThat(contents.findings()).hasSize(synced ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"garbage", "zeros", "gone"})
+    void aLogThatEndsBeforeWhatWasSyncedIsDamaged(String end) throws IOException {
+        try (TestGroup group = new TestGroup(root.resolve("cut"), 1).startAll()) {
+            disk = group.disk("m0");
+            List.of("first", "second " + "x".repeat(2000), "third", "last").forEach(group::write);
+        }
+        Path file = Disks.files(disk, "log_inprogress.*").getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 1024, bytes.length, (byte) (end.equals("zeros") ? 0 : 0x5a));
+        Files.write(file, bytes);
+        if (end.equals("gone")) {
+            Files.delete(file);
+        }
+
+        assertThat(repair().findings()).hasSize(1);
+        assertThat(Disks.files(disk, "damaged")).hasSize(1);
+        assertThat(repair().findings()).isEmpty();
+    }
+
+    @Test
+    void aLogThatALeaderHasCutBackIsWhole() throws Exception {
+        try (TestGroup group = new TestGroup(root.resolve("cut"), 3).startAll()) {
+            String leader = group.write("first").name;
+            group.settledLines();
+            String follower = group.othersThan(leader).getFirst();
+            disk = group.disk(follower);
+            group.othersThan(follower).forEach(group::stop);
+            Standing at = group.status().getFirst();
+            Member address = group.seeds.get(group.names().indexOf(follower));
+            try (PlayedLeader one = new PlayedLeader(leader, address, at.term() + 10);
+                    PlayedLeader next = new PlayedLeader(leader, address, at.term() + 20)) {
+                one.append(at.last(), 50).join();
+                one.append(TermIndex.valueOf(at.term() + 10, at.last().getIndex() + 50), 1).join();
+                next.append(at.last(), 1).join();
+            }
+            group.stopAll();
+
+            Repair.Contents contents = repair();
+
+            assertThat(contents.last().getIndex()).isEqualTo(at.last().getIndex() + 1);
+            assertThat(contents.findings()).isEmpty();
+        }
     }
 
     private void damageSomeFiles(Random random) throws IOException {

@@ -38,6 +38,7 @@ final class TestMember implements Impairment, AutoCloseable {
     final String name;
     final RaftMember member;
     final Keyring keys;
+    volatile List<Member> file;
     volatile Predicate<String> cutFrom;
     volatile Duration syncTime = Duration.ZERO;
     volatile boolean diskIsFull;
@@ -54,6 +55,7 @@ final class TestMember implements Impairment, AutoCloseable {
     TestMember(Member self, List<Member> seeds, Path path, Setup.Tuning tuning, Predicate<String> cutFrom) {
         this.name = self.name();
         this.cutFrom = cutFrom;
+        file = seeds;
         Setup setup = new Setup(
                 GROUP,
                 name,
@@ -66,7 +68,7 @@ final class TestMember implements Impairment, AutoCloseable {
                 this,
                 tuning);
         keys = new Keyring(new Provision(identity(CLUSTER_KEY, name, GROUP), new byte[0], new byte[0]));
-        member = new RaftMember(env, keys, setup);
+        member = new RaftMember(env, keys, setup, () -> file);
         log = env.ask(() -> member.open(ledger));
         env.post(() -> log.fellows().answerWith(() -> ("from " + name).getBytes(UTF_8)));
     }

@@ -150,6 +150,16 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Takes the last entry that is synced. Any thread may call it, and waits while the disk hangs. */
+    public void afterSync(long index) throws IOException {
+        syncNote.afterSync(index);
+    }
+
+    /** Before the log is cut back to this entry, as a leader may have it be. */
+    public void beforeCut(long lastIndex) throws IOException {
+        syncNote.beforeCut(lastIndex);
+    }
+
     void markDamaged() throws IOException {
         Durable.write(damageMark(), new byte[0]);
     }

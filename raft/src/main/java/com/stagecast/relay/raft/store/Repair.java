@@ -65,6 +65,7 @@ public final class Repair {
         repair.checkSnapshots();
         List<LogEntryProto> entries = repair.checkLog();
         TermIndex last = entries.isEmpty() ? repair.snapshotEnd : TermIndex.valueOf(entries.getLast());
+        repair.checkEnd(last.getIndex());
         long term = repair.checkTerm(last.getTerm());
         repair.resetConfiguration();
         directory.syncNote().onRepaired(last.getIndex());
@@ -94,7 +95,7 @@ public final class Repair {
         long next = snapshotEnd.getIndex() + 1;
         boolean ended = false;
         for (Segment segment : readSegments()) {
-            if (segment.entries().isEmpty() && segment.ending() != Ending.DAMAGED) {
+            if (segment.entries().isEmpty() && !isDamaged(segment)) {
                 Files.delete(segment.file());
             } else if (kept.isEmpty() && isSuperseded(segment)) {
                 Files.delete(segment.file());
@@ -115,6 +116,12 @@ public final class Repair {
                 .toList();
     }
 
+    /** What looks like a write that did not finish is none if it had been synced. */
+    private boolean isDamaged(Segment segment) {
+        return segment.ending() == Ending.DAMAGED
+                || (segment.ending() == Ending.TORN && segment.isOpen() && directory.syncNote().isPast(segment.last()));
+    }
+
     /** Whether it ends before the snapshot, or belongs to a history that the snapshot has replaced. */
     private boolean isSuperseded(Segment segment) {
         long at = snapshotEnd.getIndex() - segment.first();
@@ -133,7 +140,7 @@ public final class Repair {
             return;
         }
         byte[] sound = Arrays.copyOf(Files.readAllBytes(segment.file()), segment.soundBytes());
-        if (segment.ending() == Ending.DAMAGED) {
+        if (isDamaged(segment)) {
             setAside(segment.file(), "entry " + segment.next() + " is unreadable");
         }
         if (reachesSnapshot && !segment.entries().isEmpty()) {
@@ -156,6 +163,14 @@ public final class Repair {
         }
         segments.sort(Comparator.comparingLong(Segment::first));
         return segments;
+    }
+
+    /** Nothing in the log itself shows that its end is gone. */
+    private void checkEnd(long lastIndex) throws IOException {
+        if (findings.isEmpty() && directory.syncNote().isPast(lastIndex)) {
+            directory.markDamaged();
+            findings.add("the log ends at entry " + lastIndex + ", and was synced up to " + directory.syncNote().syncedIndex());
+        }
     }
 
     /** A forgotten term or vote needs no mark, since the gate assumes one at every start. */

@@ -83,6 +83,10 @@ record Segment(Path file, long first, long last, List<LogEntryProto> entries, in
                                 .anyMatch(at -> isZero(bytes, Math.max(sound, at), at + SECTOR_BYTES)));
     }
 
+    boolean isOpen() {
+        return file.getFileName().toString().startsWith("log_inprogress_");
+    }
+
     long next() {
         return first + entries.size();
     }

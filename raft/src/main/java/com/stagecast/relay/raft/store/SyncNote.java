@@ -16,10 +16,13 @@ final class SyncNote implements AutoCloseable {
     private static final int CHECKED_BYTES = 2 * Long.BYTES;
     private static final int BYTES = CHECKED_BYTES + Long.BYTES;
 
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
     private final Path file;
     private @Nullable FileChannel channel;
     private volatile long writtenMs;
-    private volatile long syncedIndex = Long.MAX_VALUE;
+    private volatile long syncedIndex = UNKNOWN;
+    private boolean lags;
 
     SyncNote(Path file) {
         this.file = file;
@@ -43,26 +46,57 @@ final class SyncNote implements AutoCloseable {
         return syncedIndex;
     }
 
-    void onRepaired(long lastIndex) {
+    /** Whether the log is known to have been synced past this entry. */
+    boolean isPast(long index) {
+        return syncedIndex != UNKNOWN && syncedIndex > index;
+    }
+
+    synchronized void onRepaired(long lastIndex) throws IOException {
+        beforeCut(lastIndex);
         syncedIndex = lastIndex;
     }
 
+    /** The entries after this one are about to be dropped on purpose, and must then not be missed. */
+    synchronized void beforeCut(long lastIndex) throws IOException {
+        if (isPast(lastIndex)) {
+            syncedIndex = lastIndex;
+            if (channel == null) {
+                Durable.write(file, note(lastIndex).array());
+            } else {
+                channel.write(note(lastIndex), 0);
+                channel.force(false);
+            }
+        }
+    }
+
     /** Each sync ends before the next begins, so what is noted is the index of the one before. */
-    void beforeSync(long index) throws IOException {
+    synchronized void beforeSync(long index) throws IOException {
         writtenMs = System.currentTimeMillis();
-        ByteBuffer note = ByteBuffer.allocate(BYTES).putLong(writtenMs).putLong(syncedIndex);
-        note.putLong(Archive.checksum(note.array(), CHECKED_BYTES)).flip();
         if (channel == null) {
-            Durable.write(file, note.array());
+            Durable.write(file, note(syncedIndex).array());
             channel = FileChannel.open(file, StandardOpenOption.WRITE);
         } else {
-            channel.write(note, 0);
+            channel.write(note(syncedIndex), 0);
         }
         syncedIndex = index;
+        lags = true;
+    }
+
+    /** Notes the last sync itself, which no other may follow for long. */
+    synchronized void afterSync(long index) throws IOException {
+        if (channel != null && lags && index == syncedIndex) {
+            channel.write(note(index), 0);
+            lags = false;
+        }
+    }
+
+    private ByteBuffer note(long index) {
+        ByteBuffer note = ByteBuffer.allocate(BYTES).putLong(writtenMs).putLong(index);
+        return note.putLong(Archive.checksum(note.array(), CHECKED_BYTES)).flip();
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         if (channel != null) {
             channel.close();
         }
