@@ -1,5 +1,7 @@
 package com.stagecast.relay.cli.admin;
 
+import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
@@ -82,11 +84,30 @@ public final class ClusterCommand {
     void addNode(@Mixin Api api, @Parameters(arity = "1..*", paramLabel = "NODE") List<String> names)
             throws IOException {
         ClusterFile file = api.dir().read();
-        for (var config : names.stream().map(file::node).toList()) {
+        List<NodeConfig> added = names.stream().map(file::node).toList();
+        if (api.dirIssuesKeys()) {
+            letNewCellsFound(api, file, added);
+        }
+        for (NodeConfig config : added) {
             if (api.dirIssuesKeys()) {
                 Newcomers.noteReturn(api.dir().keys(config.name()));
             }
             api.run(new Write.PutNode(config.node()));
+        }
+    }
+
+    /** Their keys were issued with no way to know that an earlier cell of that name has been removed. */
+    private static void letNewCellsFound(Api api, ClusterFile file, List<NodeConfig> added) throws IOException {
+        for (NodeConfig member : file.nodes(Role.DIRECTORY)) {
+            String cell = member.node().cell();
+            NodeKeys keys = api.dir().keys(member.name());
+            if (added.stream().anyMatch(each -> each.node().cell().equals(cell))
+                    && keys.newcomerIn().contains(Role.DIRECTORY)
+                    && api.call(new Read.GetCluster()).nodes().stream().noneMatch(each -> each.cell().equals(cell))) {
+                Newcomers.letFound(keys);
+                api.note(member.name() + " may now found the directory of " + cell + ". If its keys are on its host already, copy "
+                        + keys.newcomerFile() + " again and restart it.");
+            }
         }
     }
 

@@ -32,6 +32,7 @@ class RecordsCommandTest {
     @TempDir
     Path folder;
 
+    private Layout layout;
     private ClusterDir dir;
 
     private record Ended(String output, int status) {}
@@ -39,7 +40,7 @@ class RecordsCommandTest {
     @BeforeEach
     void create() throws IOException {
         InetAddress host = InetAddress.getLoopbackAddress();
-        Layout layout = new Layout(FreePorts.forNodes(3), 10)
+        layout = new Layout(FreePorts.forNodes(7), 10)
                 .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY))
                 .add("a", host, "west", Lane.A, false, List.of(Role.BROKER, Role.BRIDGE, Role.VOICE, Role.DIRECTORY))
                 .add("b", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE));
@@ -51,7 +52,7 @@ class RecordsCommandTest {
         assumeTrue(System.getProperty("user.name").equals("root"));
         Files.setAttribute(dir.keys("core").identityFile(), "unix:uid", NOBODY);
 
-        assertThat(records("restore", "--node", "core", "--empty").status()).isZero();
+        assertThat(run("records", "restore", "--node", "core", "--empty").status()).isZero();
 
         try (Stream<Path> files = Files.walk(dir.data("core"))) {
             assertThat(files)
@@ -69,17 +70,42 @@ class RecordsCommandTest {
                 Thread.sleep(20);
             }
 
-            Ended status = records("status");
+            Ended status = run("records", "status");
 
             assertThat(status.output()).contains("leader", "core has no records", "Start a, b, west");
             assertThat(status.status()).isOne();
         }
     }
 
-    private Ended records(String... arguments) throws Exception {
+    /** The registry never had the cell "east", as if it had been removed from another folder. It still has "west". */
+    @Test
+    void addingACellThatTheRegistryLacksLetsItsDirectoryBeFounded() throws Exception {
+        try (RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "a", Hooks.NONE);
+                RunningNode b = RunningNode.start(dir, "b", Hooks.NONE)) {
+            while (!b.whyNotReady().isEmpty()) {
+                Thread.sleep(20);
+            }
+            InetAddress host = InetAddress.getLoopbackAddress();
+            layout.add("old", host, "east", Lane.A, false, List.of(Role.BRIDGE, Role.VOICE, Role.DIRECTORY));
+            layout.add("old-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
+            ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+            layout.add("east-2", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
+            layout.add("west-2", host, "west", Lane.A, false, List.of(Role.DIRECTORY));
+            ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+            assertThat(dir.keys("east-2").newcomerIn()).containsExactly(Role.DIRECTORY);
+
+            assertThat(run("cluster", "add-node", "west-2", "east-2").status()).isZero();
+        }
+
+        assertThat(dir.keys("east-2").newcomerIn()).isEmpty();
+        assertThat(dir.keys("west-2").newcomerIn()).containsExactly(Role.DIRECTORY);
+    }
+
+    private Ended run(String... arguments) throws Exception {
         Process command = Jvm.LIGHT
                 .running(Main.class)
-                .builder(Stream.of(List.of("records"), List.of(arguments), List.of("--dir", folder.toString()))
+                .builder(Stream.of(List.of(arguments), List.of("--dir", folder.toString()))
                         .flatMap(List::stream)
                         .toArray(String[]::new))
                 .redirectErrorStream(true)

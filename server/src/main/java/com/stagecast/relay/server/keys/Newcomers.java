@@ -51,6 +51,11 @@ public final class Newcomers {
         }
     }
 
+    /** For a node of a cell that the registry has no node of, however that came about. Such a cell has no directory. */
+    public static void letFound(NodeKeys keys) throws IOException {
+        keys.setNewcomerIn(keys.newcomerIn().stream().filter(role -> role != Role.DIRECTORY));
+    }
+
     /** A node that is in use again may bring its old cell's records with it. */
     public static void noteReturn(NodeKeys keys) throws IOException {
         Files.deleteIfExists(keys.removedFile());

@@ -49,15 +49,21 @@ public record NodeKeys(Path folder) {
     }
 
     void markNewcomer(Role role) throws IOException {
-        Stream<Role> roles =
-                Stream.concat(newcomerIn().stream(), Stream.of(role)).distinct();
-        SafeFiles.writePublic(
-                newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
+        setNewcomerIn(Stream.concat(newcomerIn().stream(), Stream.of(role)).distinct());
+    }
+
+    void setNewcomerIn(Stream<Role> roles) throws IOException {
+        SafeFiles.writePublic(newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
     }
 
     /** Present from when the node's cell is removed from the cluster, until the node is issued keys or added again. */
     Path removedFile() {
         return folder.resolve("removed");
+    }
+
+    /** Present while the TLS key and its certificate are being replaced, and may not belong together. */
+    Path renewingFile() {
+        return folder.resolve("renewing");
     }
 
     /** The certificate that was last issued here, unless there is none or it is damaged. */
@@ -101,8 +107,10 @@ public record NodeKeys(Path folder) {
     }
 
     void write(Authority.Pem tls) throws IOException {
+        SafeFiles.writePublic(renewingFile(), "");
         SafeFiles.writeSecret(tlsKeyFile(), tls.key());
         SafeFiles.writePublic(certificateFile(), tls.certificate());
+        Files.delete(renewingFile());
     }
 
     private KeySet read() throws IOException {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.keys;
 
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.nimbusds.jose.jwk.OctetKeyPair;
@@ -77,13 +79,18 @@ public record Secrets(Path folder) {
         Authority authority = new Authority(
                 new Authority.Pem(authorityCertificate(), Files.readString(folder.resolve("authority.key"))));
         for (NodeConfig node : nodes) {
-            NodeKeys keys = keysOf.apply(node.name());
-            if (!Files.exists(keys.identityFile())) {
+            if (!Files.exists(keysOf.apply(node.name()).identityFile())) {
                 requireNamesThatTheApiTakes(node.node());
             }
+        }
+        // Once any node of a cell has keys, its directory counts as founded. So a founder has them first.
+        Comparator<NodeConfig> foundersFirst = Comparator.comparing(node -> !node.node().has(Role.DIRECTORY));
+        for (NodeConfig node : nodes.stream().sorted(foundersFirst).toList()) {
+            NodeKeys keys = keysOf.apply(node.name());
             keys.write(history.keysOf(node.node()));
             if (renewTls
                     || !Files.exists(keys.certificateFile())
+                    || Files.exists(keys.renewingFile())
                     || authority.hasOutgrown(
                             Files.readString(keys.certificateFile(), ISO_8859_1),
                             node.advertisedIp(),

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.keys;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -68,6 +70,20 @@ class KeyFilesTest {
 
         assertThat(List.of(dir.minter(), backend)).allMatch(this::isTrusted);
         assertThat(isTrusted(old)).isFalse();
+    }
+
+    /** A folder in the certificate's place stops the renewal once it has written the key. */
+    @Test
+    void finishesARenewalThatWasCutShortBetweenTheKeyAndItsCertificate() throws IOException {
+        NodeKeys keys = dir.keys(dir.read().names().getFirst());
+        Path old = Files.move(keys.certificateFile(), folder.resolve("old.pem"));
+        Files.createDirectory(keys.certificateFile());
+        assertThatThrownBy(() -> dir.issueKeys(true)).isInstanceOf(IOException.class);
+        Files.move(old, keys.certificateFile(), StandardCopyOption.REPLACE_EXISTING);
+
+        dir.issueKeys(false);
+
+        assertThat(keys.tls()).isNotNull();
     }
 
     @Test

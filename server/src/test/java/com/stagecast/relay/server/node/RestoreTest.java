@@ -1,6 +1,7 @@
 package com.stagecast.relay.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
@@ -144,6 +145,28 @@ class RestoreTest {
         issueWithCellOf("new");
 
         assertThat(dir.keys("new").newcomerIn()).containsExactly(Role.DIRECTORY);
+    }
+
+    /** A file in the place of a node's folder stops the command where it comes to that node. */
+    @ParameterizedTest
+    @ValueSource(strings = {"east-voice", "east-b", "east-directory"})
+    void aNewCellHasItsFounderAfterAnIssueThatWasCutShort(String at) throws Exception {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(FreePorts.forNodes(6), 10)
+                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
+                .add("broker", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
+                .add("cell", host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+        layout.add("east-voice", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE));
+        layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
+        layout.add("east-directory", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
+        Path inTheWay = Files.createFile(dir.keys(at).folder());
+        assertThatIOException().isThrownBy(() -> ClusterDir.create(folder, ClusterFile.of(layout.nodes())));
+
+        Files.delete(inTheWay);
+        dir.issueKeys(false);
+
+        assertThat(dir.keys("east-directory").newcomerIn()).isEmpty();
     }
 
     private void issueWithCellOf(String node) throws IOException {
