@@ -6,10 +6,10 @@
 
 **Cause.** Only running nodes handed removals back, and the registry cannot check a cell's report.
 
-**Fix.** The longest log that a restore replaces is replayed into a blank state, and its removals go into the new history's first snapshot. A report needs a broker, two cells, or a cluster's only cell.
+**Fix.** The longest log that a restore replaces is replayed into a blank state, and its removals go into the new history's first snapshot. A report needs a broker, two cells, a cluster's only cell, or the removal's seal.
 
-**Tried or rejected.** A seal on each removal would let one cell prove it, but would make the replicated state depend on keys that members change at different moments.
+**The seal** was first rejected, since members change keys at different moments and their states would differ. The leader now makes it and logs it with the call, so to the others it is only data.
 
-**Cost.** For a moment the member holds a second copy of the state. If one cell of several is all that knows of a removal, it holds in that cell alone.
+**Cost.** For a moment the member holds a second copy of the state. A removal takes 8 bytes more, under new tags in the log and the catalog. One without a good seal still needs two cells.
 
-**Test.** `RestoreTest.opensNoMicrophoneAndLetsNobodyBackIn`, `RegistryStateTest.carriesRemovalsOverARestoreIntoTheSameRoomOrAnEarlierOfItsName`, `LostRemovalsTest`.
+**Test.** `RestoreTest.opensNoMicrophoneAndLetsNobodyBackIn`, `RegistryStateTest.carriesRemovalsOverARestoreIntoTheSameRoomOrAnEarlierOfItsName`, `LostRemovalsTest`, `RecoveryTest.takesARemovalBackFromTheOneCellThatKnowsIt`.

@@ -6,7 +6,7 @@
 
 **Cause.** The leader seeded whenever its catalog was empty. A first fix stopped it while a node claimed a catalog, which took silence for "none".
 
-**Fix.** `Founding` also wants most brokers, and a directory's member in most cells, to have said that they have none. An operator's `restore --empty` needs no such word. `/readyz` and `records status` say what the leader waits for.
+**Fix.** `Lineage` also wants most brokers, and a directory's member in most cells, to have said that they have none. An operator's `restore --empty` needs no such word. `/readyz` and `records status` say what the leader waits for.
 
 **Rejected.** Waiting for every node would let one bad cell keep a new cluster from starting. A mark beside the member's keys goes with a host that is replaced. A timer only moves the race.
 

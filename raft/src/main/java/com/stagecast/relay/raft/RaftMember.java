@@ -1,7 +1,5 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.raft.net.Member;
-import java.util.function.Supplier;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -18,6 +16,7 @@ import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.GrpcLog;
 import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
@@ -39,6 +38,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;

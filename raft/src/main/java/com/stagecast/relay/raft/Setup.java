@@ -33,7 +33,17 @@ record Setup(
     /** For the next start of the log in this process. A member that has had records founds no group, whatever its disk has. */
     Setup renewed(List<Member> file, boolean hadRecords) {
         boolean listed = file.stream().anyMatch(member -> member.name().equals(name));
-        return new Setup(group, name, listed ? file : seeds, newcomer || hadRecords, bind, path, counters, clock, impairment, tuning);
+        return new Setup(
+                group,
+                name,
+                listed ? file : seeds,
+                newcomer || hadRecords,
+                bind,
+                path,
+                counters,
+                clock,
+                impairment,
+                tuning);
     }
 
     /**

@@ -197,8 +197,11 @@ class LostDiskTest {
             Disks.wipe(group.disk("m0"));
             first.diskIsFull = false;
 
-            TestGroup.await("it to wait or to lead", () -> group.status().stream().anyMatch(it -> it.name().equals("m0")
-                    && (it.leads() || it.news().contains("an answer from m1, m2"))));
+            TestGroup.await(
+                    "it to wait or to lead",
+                    () -> group.status().stream()
+                            .anyMatch(it -> it.name().equals("m0")
+                                    && (it.leads() || it.news().contains("an answer from m1, m2"))));
             assertThat(first.leads()).isFalse();
             first.cutFrom = _ -> false;
             assertThat(group.settledLines()).contains("first");

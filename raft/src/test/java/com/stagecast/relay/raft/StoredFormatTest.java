@@ -1,13 +1,12 @@
 package com.stagecast.relay.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
-import com.stagecast.relay.raft.net.Member;
-import com.stagecast.relay.raft.gate.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Internals;
@@ -22,6 +21,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,7 +199,8 @@ class StoredFormatTest {
             try (PlayedLeader one = new PlayedLeader(leader, address, at.term() + 10);
                     PlayedLeader next = new PlayedLeader(leader, address, at.term() + 20)) {
                 one.append(at.last(), 50).join();
-                one.append(TermIndex.valueOf(at.term() + 10, at.last().getIndex() + 50), 1).join();
+                one.append(TermIndex.valueOf(at.term() + 10, at.last().getIndex() + 50), 1)
+                        .join();
                 next.append(at.last(), 1).join();
             }
             group.stopAll();

@@ -1,7 +1,5 @@
 package com.stagecast.relay.cli.admin;
 
-import com.stagecast.relay.server.keys.NodeKeys;
-import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
@@ -10,7 +8,9 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.Newcomers;
+import com.stagecast.relay.server.keys.NodeKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -103,10 +103,12 @@ public final class ClusterCommand {
             NodeKeys keys = api.dir().keys(member.name());
             if (added.stream().anyMatch(each -> each.node().cell().equals(cell))
                     && keys.newcomerIn().contains(Role.DIRECTORY)
-                    && api.call(new Read.GetCluster()).nodes().stream().noneMatch(each -> each.cell().equals(cell))) {
+                    && api.call(new Read.GetCluster()).nodes().stream()
+                            .noneMatch(each -> each.cell().equals(cell))) {
                 Newcomers.letFound(keys);
-                api.note(member.name() + " may now found the directory of " + cell + ". If its keys are on its host already, copy "
-                        + keys.newcomerFile() + " again and restart it.");
+                api.note(member.name() + " may now found the directory of " + cell
+                        + ". If its keys are on its host already, copy " + keys.newcomerFile()
+                        + " again and restart it.");
             }
         }
     }

@@ -52,7 +52,8 @@ class RecordsCommandTest {
         assumeTrue(System.getProperty("user.name").equals("root"));
         Files.setAttribute(dir.keys("core").identityFile(), "unix:uid", NOBODY);
 
-        assertThat(run("records", "restore", "--node", "core", "--empty").status()).isZero();
+        assertThat(run("records", "restore", "--node", "core", "--empty").status())
+                .isZero();
 
         try (Stream<Path> files = Files.walk(dir.data("core"))) {
             assertThat(files)

@@ -14,7 +14,6 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,12 @@ final class Barrier {
 
     /** Ten times what a look at a fence costs. News and fences both grow with the hand-offs, and each look is at all. */
     private static final long REST_NS_PER_FENCE = 40_000;
+
+    /**
+     * The oldest fences go first, and the rest wait their turn. A recovery fences every room at once, and to ask about them all
+     * would leave no time to hear the answers.
+     */
+    static final int MAX_RUNS = 4096;
 
     private final Env env;
     private final Mesh mesh;
@@ -152,7 +157,8 @@ final class Barrier {
     long onTick(long now, boolean leading, Runnable afterErrands) {
         if (now >= checkAtNs) {
             checkAtNs = NEVER;
-            Collection<Fence> fences = leading ? state.fences().all() : List.of();
+            List<Fence> fences =
+                    leading ? state.fences().all().stream().limit(MAX_RUNS).toList() : List.of();
             int open = fences.size() + errands.size();
             restUntilNs = now + REST_NS_PER_FENCE * Math.max(0, open - 1);
             runs.keySet().removeIf(version -> state.fences().at(version) == null);

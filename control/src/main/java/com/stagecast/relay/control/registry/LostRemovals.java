@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.protocol.env.Env;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Takes back, from the nodes that kept running, the removals of participants that a restore or a recovery lost. A broker's
- * word is enough. One cell's is not where there are others, since it could shut people out of them.
+ * word is enough, and so is the registry's own seal. One cell's word is not where there are others, since it could shut people out of them.
  */
 final class LostRemovals {
     /** At any other time no cell has a reason to report. */
@@ -26,13 +27,15 @@ final class LostRemovals {
     private static final int MAX_UNCONFIRMED_OF_CELL = 1 << 12;
 
     private final Env env;
+    private final Keyring keys;
     private final Catalog catalog;
     private final Consumer<Command> proposer;
     private final Map<String, Set<RemovedParticipant>> unconfirmedByCell = new HashMap<>();
     private long cellsBelievedUntilNs = Long.MIN_VALUE;
 
-    LostRemovals(Env env, Catalog catalog, Consumer<Command> proposer) {
+    LostRemovals(Env env, Keyring keys, Catalog catalog, Consumer<Command> proposer) {
         this.env = env;
+        this.keys = keys;
         this.catalog = catalog;
         this.proposer = proposer;
     }
@@ -57,6 +60,9 @@ final class LostRemovals {
         if (env.nowNs() >= cellsBelievedUntilNs) {
             unconfirmedByCell.clear();
             return false;
+        }
+        if (keys.coreKeys().stream().anyMatch(key -> removed.sealUnder(key) == removed.seal())) {
+            return true;
         }
         Set<RemovedParticipant> own = unconfirmedByCell.computeIfAbsent(cell, _ -> new HashSet<>());
         if (own.size() == MAX_UNCONFIRMED_OF_CELL) {

@@ -5,6 +5,8 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -79,13 +81,19 @@ final class Proposer {
         return submitAtNs;
     }
 
-    /** Who votes in the registry is no part of its state, so the leader says it in the command. */
-    private Command withGroup(Command command) {
-        return command instanceof Command.Call call
-                        && call.write() instanceof Write.RemoveNode(String name)
-                        && log.fellows().lacks(name)
-                ? new Command.Dismiss(call)
-                : command;
+    /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them. */
+    private Command completed(Command command) {
+        if (!(command instanceof Command.Call call)) {
+            return command;
+        }
+        return switch (call.write()) {
+            case Write.RemoveNode(String name) when log.fellows().lacks(name) -> new Command.Dismiss(call);
+            case Write.RemoveParticipant(String name, String participant)
+            when catalog.room(name) instanceof Room room ->
+                new Command.Sealed(
+                        call, new RemovedParticipant(room.id(), participant, call.atMs()).sealUnder(context.coreKey()));
+            default -> command;
+        };
     }
 
     private void submit() {
@@ -103,7 +111,7 @@ final class Proposer {
         Rations.Batch admitted = rations.admit(batch);
         log.submit(
                 Command.toLogEntry(
-                        admitted.commands().stream().map(this::withGroup).toList()),
+                        admitted.commands().stream().map(this::completed).toList()),
                 _ -> {
                     rations.settle(admitted);
                     entriesInFlight--;

@@ -40,7 +40,7 @@ public final class Registry implements Machine, Operations {
     private final Mesh mesh;
     private final RegistryState state;
     private final ReplicatedLog log;
-    private final Founding founding;
+    private final Lineage lineage;
     private final Proposer proposer;
     private final Calls calls;
     private final RoomShares shares;
@@ -73,7 +73,7 @@ public final class Registry implements Machine, Operations {
         mesh = new Mesh(context, Role.REGISTRY);
         state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
-        founding = new Founding(context, mesh, log);
+        lineage = new Lineage(context, mesh, log);
         proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
@@ -83,7 +83,7 @@ public final class Registry implements Machine, Operations {
         franchise = new Franchise(state, voters, brokers, rolls);
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
-        lostRemovals = new LostRemovals(env, mesh.catalog(), proposer::propose);
+        lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         Judge judge = new Judge(env, mesh.clock(), state, survey, voters, rolls, franchise, warden);
@@ -168,7 +168,8 @@ public final class Registry implements Machine, Operations {
     @Override
     public long onTick() {
         long now = env.nowNs();
-        if (founding.holdsUp()) {
+        boolean heldUp = lineage.holdsUp();
+        if (heldUp && catalog().version() == 0) {
             return Math.min(mesh.onTick(), calls.onTick(now));
         }
         noticeLeader();
@@ -182,7 +183,7 @@ public final class Registry implements Machine, Operations {
         }
         next = Math.min(next, tend(now));
         next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
-        return Math.min(next, proposer.onTick(now));
+        return heldUp ? next : Math.min(next, proposer.onTick(now));
     }
 
     private long tend(long now) {

@@ -21,7 +21,6 @@ import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
-import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -144,7 +143,7 @@ class CellSurveyTest {
     void tellsAReaderOfPresenceOnceThatTheRoomIsANewOne() {
         String cursor = presence("").cursor();
         commit(new Write.EndRoom("final"));
-        ok(new Write.CreateRoom("final"));
+        commit(new Write.CreateRoom("final"));
         Read.PresencePage page = presence(cursor);
 
         assertThat(page.missed()).isTrue();
@@ -452,23 +451,6 @@ class CellSurveyTest {
         @Override
         public void mark(List<At> marks, Consumer<List<Standing>> done) {
             done.accept(List.of());
-        }
-    }
-
-    private record SoloLog(Env env, ReplicatedState state) implements ReplicatedLog {
-        @Override
-        public void submit(byte[] command, Consumer<Outcome> done) {
-            env.post(() -> done.accept(new Outcome.Applied(state.apply(command))));
-        }
-
-        @Override
-        public boolean isLeader() {
-            return true;
-        }
-
-        @Override
-        public String leader() {
-            return "node-1";
         }
     }
 }

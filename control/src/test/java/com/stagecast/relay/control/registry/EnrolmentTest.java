@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.FirstCatalog;
@@ -184,6 +185,39 @@ class EnrolmentTest {
         assertThat(registries.get("core-1").catalog().version())
                 .as("a second catalog")
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRegistryThatWasReplacedOnOtherHostsTakesNoWriteOnceItIsDialled(boolean byABroker) {
+        assertThat(writeAtTheOldRegistry(byABroker ? BROKER : node("core-7", 7, Role.REGISTRY), file(1)))
+                .isInstanceOf(Answer.Failed.class);
+        assertThat(group.get("core-1").trouble).contains("stop it");
+    }
+
+    /** All that it sees is what it would see after a power cut, before any other node is back. */
+    @Test
+    @KnownIssue("a write that no running node will get")
+    void aRegistryThatWasReplacedAndRemovedTakesNoWrite() {
+        assertThat(writeAtTheOldRegistry(BROKER, file(7)))
+                .as("a write that no running node will get")
+                .isInstanceOf(Answer.Failed.class);
+    }
+
+    /** The witness has these nodes in a catalog whose version has leapt, as a restore has it do. */
+    private Answer<?> writeAtTheOldRegistry(Node witness, List<Node> restored) {
+        NodeContext context = context(witness, restored);
+        Mesh mesh = ((SimProcess) context.env())
+                .run(new Mesh(context, witness.roles().getFirst()));
+        mesh.feed().restore(1L << 50, FirstCatalog.of(restored));
+        start(file(1), file(1));
+        world.runFor(5 * SECOND);
+        List<Answer<?>> answers = new ArrayList<>();
+        group.get("core-1")
+                .env
+                .post(() -> registries.get("core-1").call("", new Write.PutCell("next", 100), answers::add));
+        world.runFor(5 * SECOND);
+        return answers.getFirst();
     }
 
     @Test

@@ -29,6 +29,8 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
                         .varint(room.notice().fence())
                         .varint(room.notice().opensAfterNs()));
             case Room room -> room.write(out.u8(4));
+            case RemovedParticipant removed
+            when removed.seal() != 0 -> removed.write(out.u8(25).u64(removed.seal()));
             case RemovedParticipant removed -> removed.write(out.u8(5));
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
         }
@@ -47,6 +49,10 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
                 yield Room.read(in).with(notice);
             }
             case 21 -> Cell.readWithSeconds(in);
+            case 25 -> {
+                long seal = in.u64();
+                yield RemovedParticipant.read(in).with(seal);
+            }
             default -> throw new MalformedException("unknown kind of catalog entry");
         };
     }

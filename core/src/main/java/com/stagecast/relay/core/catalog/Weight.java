@@ -15,7 +15,7 @@ public final class Weight {
     private static final int ROOM = 224 + STRING + Names.MAX_BYTES;
 
     /** The key repeats the name, behind the room's id. */
-    private static final int REMOVAL = 112;
+    private static final int REMOVAL = 120;
 
     private static final int NODE = 1024;
 

@@ -53,8 +53,7 @@ final class KeptRemovals {
         for (Known each : known) {
             Room room = catalog.room(each.room().name());
             if (room != null && room.id() <= each.room().id()) {
-                keep(new RemovedParticipant(
-                        room.id(), each.removed().participant(), each.removed().atMs()));
+                keep(each.removed().in(room.id()));
             }
         }
     }
@@ -79,7 +78,7 @@ final class KeptRemovals {
         Iterator<RemovedParticipant> rest = unpublished.values().iterator();
         for (int left = DATAGRAMS_PER_REPORT; left > 0 && rest.hasNext(); left--) {
             out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.KEPT_REMOVALS);
-            // A removal takes at most 150 bytes, far less than half a datagram.
+            // A removal takes at most 160 bytes, far less than half a datagram.
             while (rest.hasNext() && out.length() < Datagram.MAX_MESSAGE_BYTES / 2) {
                 Entry.write(out, rest.next());
             }

@@ -211,8 +211,14 @@ public final class Link {
         build = version;
     }
 
+    /** A message may name any version that its sender has, as a probe names 0. */
     void claims(long version) {
-        catalogVersion = version;
+        catalogVersion = Math.max(catalogVersion, version);
+    }
+
+    /** A ping names the newest. */
+    void claimsNoMoreThan(long version) {
+        catalogVersion = Math.min(catalogVersion, version);
     }
 
     /** The newest catalog version that the other end has, or has said that it lacks. */

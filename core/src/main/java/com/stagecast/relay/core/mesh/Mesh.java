@@ -271,7 +271,9 @@ public final class Mesh implements Machine {
         saidBehind = catalog().isBehind();
         handshakes.expire();
         clock.settle();
-        List<Node> sought = membersToSeek();
+        List<Node> sought = Stream.concat(membersToSeek().stream(), sourcesToSeek().stream())
+                .distinct()
+                .toList();
         if (nodesChanged || !sought.equals(soughtMembers)) {
             nodesChanged = false;
             soughtMembers = sought;
@@ -328,6 +330,20 @@ public final class Mesh implements Machine {
                 : List.of();
     }
 
+    /** The cluster file's sources that the catalog lacks, while none that it names is heard. It may be an old one, restored. */
+    private List<Node> sourcesToSeek() {
+        boolean fed = role == Role.REGISTRY
+                || links.values().stream()
+                        .anyMatch(link -> link.isUp()
+                                && Topology.follows(role, link.role())
+                                && catalog().node(link.node()) != null);
+        return fed
+                ? List.of()
+                : context.seeds().stream()
+                        .filter(seed -> catalog().node(seed.name()) == null && isCatalogSource(seed))
+                        .toList();
+    }
+
     /** A catalog from before a cell was added names nobody who could bring a newer one. Then the seeds still count. */
     private Map<String, Node> knownNodes() {
         Map<String, Node> known = new LinkedHashMap<>();
@@ -379,7 +395,9 @@ public final class Mesh implements Machine {
     private void onPing(Link link, Reader in) {
         out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000);
         link.send(clock.tell(link, out.u64(env.wallMs())));
-        feed.onClaim(link, in.varint());
+        long version = in.varint();
+        link.claimsNoMoreThan(version);
+        feed.onClaim(link, version);
         link.runs(in.text());
         link.claimsCaughtUp(in.bool());
         link.hasHeardOf(in.varint());

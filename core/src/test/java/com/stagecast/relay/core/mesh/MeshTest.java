@@ -355,6 +355,33 @@ class MeshTest {
         NODES.forEach(this::assertCurrent);
     }
 
+    @Test
+    void staysBehindWhenAMessageNamesAnOlderVersion() {
+        Mesh broker = meshes.get(BROKER);
+        Link registry = broker.links(Role.REGISTRY).getFirst();
+        broker.feed().onClaim(registry, broker.catalog().version() + 1);
+        broker.feed().onClaim(registry, 0);
+
+        List<Boolean> current = new ArrayList<>();
+        broker.feed().whenCurrent(current::add);
+
+        assertThat(current).isEmpty();
+        assertThat(broker.catalog().isBehind()).isTrue();
+    }
+
+    @Test
+    void followsTheClusterFilesBridgeWhenARestoredCatalogNamesOnlyOneThatIsGone() {
+        CatalogFeed registry = meshes.get(REGISTRY).feed();
+        registry.restore(1 << 20, List.of(REGISTRY, BROKER, node(6, Role.BRIDGE, "one"), DIRECTORY, VOICE));
+        world.runFor(5 * SECOND);
+        assertCurrent(VOICE);
+
+        registry.publish(BRIDGE);
+        world.runFor(5 * SECOND);
+
+        assertCurrent(VOICE);
+    }
+
     private boolean hasCaughtUp(Node node) {
         return processes.get(node).counters().get(CatalogFeed.CAUGHT_UP_GAUGE).value() > 0;
     }

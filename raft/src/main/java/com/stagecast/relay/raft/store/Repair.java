@@ -119,7 +119,9 @@ public final class Repair {
     /** What looks like a write that did not finish is none if it had been synced. */
     private boolean isDamaged(Segment segment) {
         return segment.ending() == Ending.DAMAGED
-                || (segment.ending() == Ending.TORN && segment.isOpen() && directory.syncNote().isPast(segment.last()));
+                || (segment.ending() == Ending.TORN
+                        && segment.isOpen()
+                        && directory.syncNote().isPast(segment.last()));
     }
 
     /** Whether it ends before the snapshot, or belongs to a history that the snapshot has replaced. */
@@ -169,7 +171,8 @@ public final class Repair {
     private void checkEnd(long lastIndex) throws IOException {
         if (findings.isEmpty() && directory.syncNote().isPast(lastIndex)) {
             directory.markDamaged();
-            findings.add("the log ends at entry " + lastIndex + ", and was synced up to " + directory.syncNote().syncedIndex());
+            findings.add("the log ends at entry " + lastIndex + ", and was synced up to "
+                    + directory.syncNote().syncedIndex());
         }
     }
 

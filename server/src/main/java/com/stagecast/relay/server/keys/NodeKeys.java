@@ -53,7 +53,8 @@ public record NodeKeys(Path folder) {
     }
 
     void setNewcomerIn(Stream<Role> roles) throws IOException {
-        SafeFiles.writePublic(newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
+        SafeFiles.writePublic(
+                newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
     }
 
     /** Present from when the node's cell is removed from the cluster, until the node is issued keys or added again. */

@@ -1,7 +1,5 @@
 package com.stagecast.relay.server.keys;
 
-import com.stagecast.relay.protocol.wire.Role;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.nimbusds.jose.jwk.OctetKeyPair;
@@ -10,6 +8,7 @@ import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.text.ParseException;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -84,7 +84,8 @@ public record Secrets(Path folder) {
             }
         }
         // Once any node of a cell has keys, its directory counts as founded. So a founder has them first.
-        Comparator<NodeConfig> foundersFirst = Comparator.comparing(node -> !node.node().has(Role.DIRECTORY));
+        Comparator<NodeConfig> foundersFirst =
+                Comparator.comparing(node -> !node.node().has(Role.DIRECTORY));
         for (NodeConfig node : nodes.stream().sorted(foundersFirst).toList()) {
             NodeKeys keys = keysOf.apply(node.name());
             keys.write(history.keysOf(node.node()));

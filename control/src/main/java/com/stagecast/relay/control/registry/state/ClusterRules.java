@@ -120,6 +120,21 @@ final class ClusterRules {
         }
     }
 
+    /** The others lose their votes with nobody's confirmation, which too few may be left to give. */
+    void keepVoters(Set<String> bridges) {
+        for (Cell before : List.copyOf(catalog.cells())) {
+            Cell cell = before;
+            for (Lane lane : Lane.values()) {
+                cell = bridges.contains(cell.voter(lane)) ? cell : cell.with(lane, "", List.of());
+            }
+            if (!cell.equals(before)) {
+                feed.publish(cell);
+            }
+        }
+        formerVoters.removeIf(former -> former.voters().stream()
+                .anyMatch(voter -> !Electorate.isSeconded(List.of(voter)) && !bridges.contains(voter)));
+    }
+
     void appoint(String name, Lane lane, List<String> seconds) {
         Cell cell = catalog.cell(name);
         if (cell != null && !cell.seconds(lane).equals(seconds) && !isChanging(lane)) {

@@ -97,6 +97,12 @@ public sealed interface Command {
     /** The records that a restore replaced had this removal, in the room of this name. */
     record CarryOver(String room, RemovedParticipant removed) implements Command {}
 
+    /** The bridges of the cluster file at a restore. Any other that votes in the backup has gone since. */
+    record KeepVoters(List<String> bridges) implements Command {}
+
+    /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
+    record Sealed(Call call, long seal) implements Command {}
+
     /** A call that removes a node which the registry's own group no longer lists, however few members that leaves. */
     record Dismiss(Call call) implements Command {}
 
@@ -155,6 +161,11 @@ public sealed interface Command {
                 Entry.write(out.u8(41).text(room), removed);
             case TurnPage(String webhook, long event, int nextEvents) ->
                 out.u8(60).text(webhook).varint(event).varint(nextEvents);
+            case KeepVoters(List<String> bridges) -> out.u8(43).list(bridges, Writer::text);
+            case Sealed(Call call, long seal) -> {
+                write(out.u8(44), call);
+                out.u64(seal);
+            }
             case Dismiss(Call call) -> write(out.u8(42), call);
             case Delivered(String webhook, long event) ->
                 out.u8(9).text(webhook).varint(event);
@@ -183,6 +194,8 @@ public sealed interface Command {
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 42 -> new Dismiss(readInnerCall(in));
+            case 43 -> new KeepVoters(in.list(Reader::text));
+            case 44 -> new Sealed(readInnerCall(in), in.u64());
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));

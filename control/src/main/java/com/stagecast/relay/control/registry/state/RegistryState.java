@@ -8,6 +8,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -24,6 +25,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -173,7 +175,7 @@ public final class RegistryState implements ReplicatedState {
         return catalog.version() == 0;
     }
 
-    /** A restore lets nobody back in. */
+    /** A restore lets nobody back in, and gives no vote back to a bridge that has gone. */
     @Override
     public List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
         Mesh apart = new Mesh(context, Role.REGISTRY); // never run, so nobody hears of its catalog
@@ -186,6 +188,10 @@ public final class RegistryState implements ReplicatedState {
                 commands.add(new Command.CarryOver(room.name(), removed));
             }
         }
+        commands.add(new Command.KeepVoters(context.seeds().stream()
+                .filter(node -> node.has(Role.BRIDGE))
+                .map(Node::name)
+                .toList()));
         return List.of(Command.toLogEntry(commands));
     }
 
@@ -271,6 +277,7 @@ public final class RegistryState implements ReplicatedState {
             case Command.Refuse(Command.Call call, Problem problem, String message) ->
                 observer.onResult(call.nonce(), recentWrites.once(call, () -> new Result.Refused(problem, message)));
             case Command.Announce(Command.Call call) -> answer(call, command);
+            case Command.Sealed sealed -> answer(sealed.call(), command);
             case Command.Dismiss(Command.Call call) -> answer(call, command);
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver, long removedAtMs) -> rooms.renew(fence, leaver, removedAtMs);
@@ -297,6 +304,7 @@ public final class RegistryState implements ReplicatedState {
                 formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
             case Command.Reinstate(RemovedParticipant removed) -> rooms.reinstate(removed);
             case Command.CarryOver(String room, RemovedParticipant removed) -> rooms.carryOver(room, removed);
+            case Command.KeepVoters(List<String> bridges) -> cluster.keepVoters(Set.copyOf(bridges));
             case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event, 1);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 webhooks.delivered(webhook, event, nextEvents);
@@ -336,7 +344,11 @@ public final class RegistryState implements ReplicatedState {
                 case Write.RevokeFloor w ->
                     new Result.RoomIs(rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
                 case Write.RemoveParticipant w ->
-                    new Result.RoomIs(rooms.removeParticipant(w.room(), w.participant(), atMs));
+                    new Result.RoomIs(rooms.removeParticipant(
+                            w.room(),
+                            w.participant(),
+                            atMs,
+                            form instanceof Command.Sealed sealed ? sealed.seal() : 0));
                 case Write.PutNode w -> change(() -> cluster.putNode(w.node()));
                 case Write.RemoveNode w -> change(() -> cluster.removeNode(w.name(), form instanceof Command.Dismiss));
                 case Write.PutCell w -> change(() -> cluster.putCell(w.name(), w.weight()));

@@ -114,7 +114,7 @@ public final class RoomRules {
         return grant(room, speaker, pending, atMs);
     }
 
-    Room removeParticipant(String name, String participant, long atMs) {
+    Room removeParticipant(String name, String participant, long atMs, long seal) {
         Room room = require(name);
         RemovedParticipant earlier = catalog.removedParticipant(room.id(), participant);
         if (earlier == null && catalog.removedParticipantCount() >= MAX_REMOVED_PARTICIPANTS) {
@@ -122,8 +122,10 @@ public final class RoomRules {
                     Problem.LIMIT_REACHED,
                     MAX_REMOVED_PARTICIPANTS + " participants are removed from open rooms already");
         }
-        publish(new RemovedParticipant(
-                room.id(), participant, earlier == null ? atMs : Math.max(atMs, earlier.atMs())));
+        publish(
+                earlier != null && earlier.atMs() > atMs
+                        ? earlier
+                        : new RemovedParticipant(room.id(), participant, atMs, seal));
         announce(Event.Type.PARTICIPANT_REMOVED, room, participant, atMs);
         return room.floor().speaker().equals(participant) ? grant(room, "", true, atMs) : room;
     }
@@ -186,7 +188,7 @@ public final class RoomRules {
     void carryOver(String name, RemovedParticipant removed) {
         Room room = catalog.room(name);
         if (room != null && room.id() <= removed.room()) {
-            reinstate(new RemovedParticipant(room.id(), removed.participant(), removed.atMs()));
+            reinstate(removed.in(room.id()));
         }
     }
 

@@ -369,6 +369,22 @@ class RegistryStateTest {
     }
 
     @Test
+    void aRestoreGivesNoVoteBackToBridgesThatHaveLeftTheClusterFile() throws IOException {
+        for (String cell : List.of("north", "south", "far")) {
+            write(new Write.PutNode(node(cell + "-a", Role.BRIDGE, cell, Lane.A, "us")));
+            state.formerVoters().stream().toList().forEach(former -> apply(new Command.Retire(Lane.A, former.until())));
+            apply(new Command.Enlist(cell + "-a"));
+        }
+        assertThat(state.catalog().voters(Lane.A)).hasSize(5);
+        RegistryState next = restored(bytesOf(state.snapshot()));
+
+        empty().salvage(_ -> {}).forEach(next::apply);
+
+        assertThat(next.catalog().voters(Lane.A)).containsExactlyInAnyOrder("east-a", "west-a");
+        assertThat(next.formerVoters()).isEmpty();
+    }
+
+    @Test
     void keepsTheFloorThatTheFirstReleasesRestoreGave() {
         write(new Write.CreateRoom("final"));
         write(new Write.GrantFloor("final", "ann"));

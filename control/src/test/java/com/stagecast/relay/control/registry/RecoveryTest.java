@@ -1,0 +1,126 @@
+package com.stagecast.relay.control.registry;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A registry of one member that is recovered or restored, while of its two cells only one runs. */
+class RecoveryTest {
+    private static final Node REGISTRY = node(1, Role.REGISTRY, "", Lane.A);
+    private static final Node EAST = node(2, Role.DIRECTORY, "east", Lane.A);
+    private static final Node BROKER = node(3, Role.BROKER, "", Lane.A);
+    private static final Node BRIDGE = node(4, Role.BRIDGE, "east", Lane.A);
+    private static final List<Node> NODES = List.of(
+            REGISTRY, EAST, BROKER, BRIDGE, node(5, Role.BROKER, "", Lane.B), node(6, Role.DIRECTORY, "west", Lane.A));
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final NodeContext member = context(REGISTRY);
+    private final NodeContext directory = context(EAST);
+    private final Mesh east = run(directory);
+    private RegistryState state;
+    private Registry registry;
+    private int queries;
+
+    @BeforeEach
+    void start() {
+        registry = new Registry(member, opened -> {
+            state = (RegistryState) opened;
+            return new SoloLog(member.env(), opened);
+        });
+        ((SimProcess) member.env()).run(registry);
+        east.on(Topic.FENCE, (_, _) -> {});
+        world.runFor(2 * SECOND);
+    }
+
+    @Test
+    void takesARemovalBackFromTheOneCellThatKnowsIt() throws IOException {
+        write(new Write.CreateRoom("final"));
+        ByteArrayOutputStream backup = new ByteArrayOutputStream();
+        state.snapshot().writeTo(backup);
+        write(new Write.RemoveParticipant("final", "troll"));
+
+        state.restore(new ByteArrayInputStream(backup.toByteArray()));
+        state.onRecovered(member.env().wallMs());
+        assertThat(state.catalog().removedParticipants()).isEmpty();
+        world.runFor(5 * SECOND);
+
+        assertThat(state.catalog().removedParticipants())
+                .extracting(RemovedParticipant::participant)
+                .containsExactly("troll");
+    }
+
+    /** The broker never answers, so each barrier that is run asks a dozen times until the lease is waited out. */
+    @Test
+    void passesTheFencesOfManyRoomsWithoutAskingAboutEach() {
+        int rooms = 40_000;
+        state.apply(Command.toLogEntry(IntStream.range(0, rooms)
+                .<Command>mapToObj(n -> new Command.Call(n, new UUID(0, n), 0, new Write.CreateRoom("room-" + n)))
+                .toList()));
+        run(context(BROKER)).on(Topic.FENCE, (_, _) -> queries++);
+        world.runFor(SECOND);
+
+        state.onRecovered(member.env().wallMs());
+        for (int turn = 0; turn < 100 && !state.fences().all().isEmpty(); turn++) {
+            east.links(Role.REGISTRY)
+                    .getFirst()
+                    .send(new FenceMessage.Progress(
+                                    BRIDGE.name(),
+                                    east.catalog().version(),
+                                    directory.env().nowNs() / 1000)
+                            .write(new Writer()));
+            world.runFor(100 * MS);
+        }
+
+        assertThat(state.fences().all()).isEmpty();
+        assertThat(queries).isBetween(1000, 3 * rooms);
+    }
+
+    private void write(Write<?> write) {
+        member.env().post(() -> registry.call("", write, _ -> {}));
+        world.runFor(5 * SECOND);
+    }
+
+    private static Mesh run(NodeContext context) {
+        return ((SimProcess) context.env())
+                .run(new Mesh(context, context.self().roles().getFirst()));
+    }
+
+    private NodeContext context(Node node) {
+        Env env = world.spawn(node.addressOf(node.roles().getFirst()));
+        return new NodeContext(env, node, new Keyring(Provision.of(clusterKey, node)), NODES, (_, _) -> null);
+    }
+
+    private static Node node(int number, Role role, String cell, Lane lane) {
+        String name = "node-" + number;
+        return new Node(name, List.of(role), cell, lane, false, "", name, Address.ipv4(number, 7000), 0, 0);
+    }
+}
