@@ -95,9 +95,14 @@ export class Line {
     this.#watch(SILENT_MS);
   }
 
-  close(): void {
+  /** Leaves it open, but nothing more is read or reported. */
+  ignore(): void {
     clearTimeout(this.#watchdog);
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+  }
+
+  close(): void {
+    this.ignore();
     this.#socket.close();
   }
 

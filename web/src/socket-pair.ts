@@ -26,6 +26,8 @@ export class SocketPair {
   readonly ready: Promise<void>;
   #onReady = () => {};
   #server: Line;
+  /** The listener is on the list by this seat until the server that it has moved to answers. */
+  #former: Line | undefined;
   #standby: Line | undefined;
   /** It replaces the standby once it has answered. */
   #dialled: Line | undefined;
@@ -79,6 +81,7 @@ export class SocketPair {
 
   #onStatus(line: Line, status: Status): void {
     if (line === this.#server) {
+      this.#leaveFormer();
       this.link.report({ ...status, standby: this.#standby !== undefined });
       this.#onReady();
     } else if (line === this.#dialled) {
@@ -170,7 +173,9 @@ export class SocketPair {
     if (!this.#standby) return false;
     clearTimeout(this.#watchTimer);
     this.#stopDialling();
-    this.#server.close();
+    this.#leaveFormer();
+    this.#former = this.#server;
+    this.#former.ignore();
     this.#serverHeardMs = performance.now();
     this.#server = this.#standby;
     this.#standby = this.#named = undefined;
@@ -178,7 +183,13 @@ export class SocketPair {
     return true;
   }
 
+  #leaveFormer(): void {
+    this.#former?.close();
+    this.#former = undefined;
+  }
+
   #close(): void {
+    this.#leaveFormer();
     clearTimeout(this.#watchTimer);
     this.#stopDialling();
     this.#server.close();

@@ -80,6 +80,18 @@ test("a listener that is told to yield takes its seat on the standby", async (t)
   assert.equal(link.status?.server, "b");
 });
 
+test("a listener keeps its old seat, by which it is listed, until the new server has answered", async (t) => {
+  const { server, standby } = await listener(t);
+  standby.accept("b");
+  server.tell({ type: "yield" });
+  server.tell({ type: "standby", url: "https://c.example", ticket: "stale" });
+  await sleep(1);
+
+  assert.deepEqual(standby.orders(), ["!take"]);
+  assert.ok(!server.closed);
+  assert.equal(Socket.opened.length, 2);
+});
+
 test("a listener whose standby has not answered keeps its seat when it is told to yield", async (t) => {
   const { server, standby } = await listener(t);
   server.tell({ type: "yield" });
