@@ -6,7 +6,8 @@
 and the registry's probes. So its rooms went to a spare, which filled in turn.
 
 **Fix.** Subscriptions carry the number of listeners. A broker whose socket has not been empty for 40 ms drops speakers' datagrams unopened (`Triage`): those without the floor first,
-then ever larger rooms, and never the largest room's holder. It keeps no state, so it stops as soon as the socket is empty.
+then ever larger rooms, and never the largest room's holder. It stops as soon as the socket is empty.
+The first version then asked every small room for the frames that it had dropped, which brought the work straight back. It no longer asks for those.
 
 **On real processes,** with a room of 40 beside 250 talking rooms, all brokers were stopped for 60 ms at a time and continued for under 1 ms, for 12 s. One run each, on shared cores:
 

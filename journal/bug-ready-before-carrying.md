@@ -10,6 +10,9 @@ that had its subscriptions dropped as unknown rooms, and renewed them up to 1 s 
 **Fix.** A subscriber renews as soon as its neighbour has caught up. A broker or bridge that starts while any floor is held is ready 2 s after it
 has caught up. That is a time and not a proof: it keeps no list of who should come back, and waiting for every holder would let one absent speaker stop a deploy.
 
-**Cost.** Such a node is ready 2 s later.
+**A second find,** by a model-run test of the clients: with 8,000 speakers, a broker was ready with under half of them, and three deploys of seven cost live rooms 0.6 to 0.9 s.
+It was still answering hellos with `BUSY`. Now the 2 s begin afresh whenever it lets a speaker in after turning one away. Refusals alone do not count, so strangers cannot keep it unready.
 
-**Test.** `RestartInTurnTest`.
+**Cost.** Such a node is ready 2 s later, or 2 s after its queue of speakers has gone.
+
+**Tests.** `RestartInTurnTest`, and `BusyBrokerTest.aRestartedBrokerIsNotReadyWhileItTurnsSpeakersAway`.

@@ -59,7 +59,6 @@ public final class MachineLoop extends Loop implements Env {
     private Port[] fanningOut = {};
     private long gatherUntilNs;
     private long behindSinceNs;
-    private long behindNs;
 
     private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
             throws IOException {
@@ -218,14 +217,13 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public long behindNs() {
-        return behindNs;
+        return behindSinceNs == 0 ? 0 : nowNs() - behindSinceNs;
     }
 
     @Override
     protected long turn() {
         boolean readAll = receive(main);
         behindSinceNs = readAll ? 0 : behindSinceNs == 0 ? nowNs() : behindSinceNs;
-        behindNs = readAll ? 0 : nowNs() - behindSinceNs;
         for (Port port : fanningOut) {
             receive(port);
         }

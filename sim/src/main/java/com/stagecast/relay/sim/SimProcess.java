@@ -1,6 +1,7 @@
 package com.stagecast.relay.sim;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -40,6 +41,8 @@ public final class SimProcess implements Env {
     private long workNs;
     private long workDoneNs;
     private long datagramCostNs;
+    private Counter dearWork = new Counters().get("none");
+    private long dearWorkNs;
     private long behindSinceNs;
     private double load;
     private boolean awaitsCore;
@@ -120,9 +123,10 @@ public final class SimProcess implements Env {
         datagramCostNs = costNs;
     }
 
-    /** Takes its thread for a while, for work that a test knows to be dear. It needs a cost for datagrams too. */
-    public void spend(long costNs) {
-        core.spend(costNs);
+    /** Adds to a datagram's cost each time that it raises this counter. */
+    public void setCostNs(String counter, long eachNs) {
+        dearWork = counters.get(counter);
+        dearWorkNs = eachNs;
     }
 
     /** Gives it one worker, which takes this long over each piece of work that is offloaded. */
@@ -187,7 +191,7 @@ public final class SimProcess implements Env {
 
     @Override
     public long behindNs() {
-        return behindSinceNs == 0 ? 0 : world.nowNs() - behindSinceNs;
+        return behindSinceNs == 0 ? 0 : nowNs() - behindSinceNs;
     }
 
     @Override
@@ -200,7 +204,9 @@ public final class SimProcess implements Env {
         if (receiver != null && backlog.size() < SOCKET_BUFFER_DATAGRAMS) {
             enter(() -> {
                 core.spend(datagramCostNs);
+                long before = dearWork.value();
                 receiver.onDatagram(from, new Reader(datagram.clone()));
+                core.spend((dearWork.value() - before) * dearWorkNs);
             });
         }
     }
@@ -231,7 +237,7 @@ public final class SimProcess implements Env {
         awaitsCore = false;
         if (!paused && !dead) {
             runBacklog(INPUTS_PER_TURN);
-            behindSinceNs = backlog.isEmpty() ? 0 : behindSinceNs == 0 ? world.nowNs() : behindSinceNs;
+            behindSinceNs = backlog.isEmpty() ? 0 : behindSinceNs == 0 ? nowNs() : behindSinceNs;
             tick();
             if (!backlog.isEmpty()) {
                 awaitCore();

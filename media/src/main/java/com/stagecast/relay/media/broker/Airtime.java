@@ -107,6 +107,11 @@ final class Airtime {
         return turn == null ? room.floor().speaker() : turn.speaker;
     }
 
+    /** Whether the speaker is on air, or has been granted the floor. */
+    boolean concerns(Room room, String speaker) {
+        return speaker.equals(room.floor().speaker()) || speaker.equals(speakerOf(room));
+    }
+
     /**
      * Gives each turn before the fence a deadline, or moves it as asked.
      *

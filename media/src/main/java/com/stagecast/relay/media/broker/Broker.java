@@ -55,7 +55,7 @@ public final class Broker implements Machine {
         bridges = new Publisher(
                 env, mesh.catalog(), numbering.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
         Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
-        speakers = new Speakers(context, mesh, lease, airtime, numbering, triage, this::admit);
+        speakers = new Speakers(context, mesh, lease, airtime, numbering, triage, bridges.homecoming(), this::admit);
         census = new CensusTaker(mesh, speakers);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);

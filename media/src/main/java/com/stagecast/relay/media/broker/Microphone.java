@@ -22,6 +22,12 @@ final class Microphone {
     final String speaker;
     final List<Connection> connections = new ArrayList<>();
 
+    /** Whether its speaker must hear of the floor's next change, having perhaps been told that it is theirs. */
+    boolean wasToldOfFloor;
+
+    /** Whether {@link Triage} made the hole before its next frame. Asking for those would only bring the work back. */
+    boolean wasShed;
+
     // The CensusTaker's notes.
     long highestAtRoll;
     long spokeNs = Long.MIN_VALUE;
@@ -128,6 +134,7 @@ final class Microphone {
 
     void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
+        wasShed = false;
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
         numbering.onAdmitted(room, frame, source, base);
         bytesSinceRoll += frame.payloadBytes();

@@ -12,6 +12,7 @@ import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Acceptor;
@@ -64,6 +65,7 @@ final class Speakers implements Guests {
     private final Numbering numbering;
     private final LongTokens longTokens;
     private final Triage triage;
+    private final Homecoming homecoming;
     private final Gate gate;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
@@ -73,6 +75,7 @@ final class Speakers implements Guests {
     private final Round news = new Round(this::inform);
     private final LongConsumer onTurn = this::inform;
     private int checking;
+    private boolean turnedAway;
     private long sweepAtNs;
 
     /** Forwards a frame if its speaker may be heard, and says whether it did. */
@@ -87,6 +90,7 @@ final class Speakers implements Guests {
             Airtime airtime,
             Numbering numbering,
             Triage triage,
+            Homecoming homecoming,
             Gate gate) {
         this.context = context;
         this.env = context.env();
@@ -96,6 +100,7 @@ final class Speakers implements Guests {
         this.airtime = airtime;
         this.numbering = numbering;
         this.triage = triage;
+        this.homecoming = homecoming;
         this.gate = gate;
         longTokens = new LongTokens(env);
         feed.watch(this::onChange);
@@ -104,7 +109,9 @@ final class Speakers implements Guests {
 
     @Override
     public long busyForNs(Caller caller, int opening) {
-        return opening + checking < MAX_CHECKING && bySession.size() < MAX_CONNECTIONS ? 0 : BUSY_FOR_NS;
+        boolean hasQueue = opening + checking >= MAX_CHECKING;
+        turnedAway |= hasQueue;
+        return hasQueue || bySession.size() >= MAX_CONNECTIONS ? BUSY_FOR_NS : 0;
     }
 
     @Override
@@ -170,6 +177,7 @@ final class Speakers implements Guests {
             return;
         }
         if (connection != null && triage.sheds(connection.microphone)) {
+            connection.microphone.wasShed = true;
             // Or its backup would take over, for a silence that was this broker's doing.
             connection.heardNs = from.equals(connection.session.peer()) ? now : connection.heardNs;
             return;
@@ -249,6 +257,10 @@ final class Speakers implements Guests {
         }
         microphone.add(connection);
         bySession.put(session.id(), connection);
+        if (turnedAway) { // not at the refusal itself, or strangers could keep a broker from being ready
+            turnedAway = false;
+            homecoming.onMoreToCome(env.nowNs());
+        }
         claim(connection, hello.base(), session.peer());
     }
 
@@ -279,7 +291,7 @@ final class Speakers implements Guests {
                     && connection.spend(now)
                     && gate.admit(microphone.room, microphone.speaker, frame)) {
                 long hole = frame.sequence() - microphone.highest() - 1;
-                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake()) {
+                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !microphone.wasShed) {
                     SpeakMessage.MISSING.start(out).varint(microphone.highest() + 1);
                     connection.session.send(env, out.varint(frame.sequence() - 1));
                 }
@@ -293,14 +305,25 @@ final class Speakers implements Guests {
         if (entry instanceof Room room) {
             inform(room.id());
         } else if (entry instanceof RemovedParticipant removed) {
-            inform(removed.room());
+            inform(byRoom.getOrDefault(removed.room(), Map.of()).get(removed.participant()));
         } else if (entry == null || entry instanceof Slot) {
             news.start(bySession.values());
         }
     }
 
-    private void inform(long room) {
-        for (Microphone microphone : byRoom.getOrDefault(room, Map.of()).values()) {
+    /** A room may have thousands of speakers, and its floor is news only to those who gain or lose it. */
+    private void inform(long id) {
+        Room room = catalog.room(id);
+        for (Microphone microphone : byRoom.getOrDefault(id, Map.of()).values()) {
+            if (microphone.wasToldOfFloor || (room != null && airtime.concerns(room, microphone.speaker))) {
+                microphone.wasToldOfFloor = false;
+                inform(microphone);
+            }
+        }
+    }
+
+    private void inform(@Nullable Microphone microphone) {
+        if (microphone != null) {
             List.copyOf(microphone.connections).forEach(this::inform);
         }
     }
@@ -326,6 +349,7 @@ final class Speakers implements Guests {
         if (lease.isRenewedSince(connection.openedNs)) {
             connection.confirmRoom();
         }
+        microphone.wasToldOfFloor |= airtime.concerns(room, microphone.speaker);
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),

@@ -44,9 +44,7 @@ final class Triage {
 
     private boolean hasOrGetsTheFloor(Microphone microphone) {
         Room room = catalog.room(microphone.room);
-        return room != null
-                && (microphone.speaker.equals(room.floor().speaker())
-                        || microphone.speaker.equals(airtime.speakerOf(room)));
+        return room != null && airtime.concerns(room, microphone.speaker);
     }
 
     private boolean isSpared(long room, long overdueNs) {

@@ -25,6 +25,13 @@ public final class Homecoming {
         settled = env.counters().get(GAUGE);
     }
 
+    /** Speakers come faster than they can be let in, so those who were turned away get their time afresh. */
+    public void onMoreToCome(long nowNs) {
+        if (nowNs < settledAtNs && settledAtNs != Long.MAX_VALUE) {
+            settledAtNs = nowNs + TAKES_NS;
+        }
+    }
+
     void onTick(long nowNs) {
         if (settledAtNs == Long.MAX_VALUE && catalog.hasCaughtUp()) {
             boolean anyFloor = catalog.rooms().values().stream()

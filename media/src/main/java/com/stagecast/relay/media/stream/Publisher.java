@@ -159,6 +159,10 @@ public final class Publisher {
         return Math.clamp(sum, 0, Integer.MAX_VALUE);
     }
 
+    public Homecoming homecoming() {
+        return homecoming;
+    }
+
     public long largestRoom() {
         return largestRoom;
     }

@@ -2,19 +2,24 @@ package com.stagecast.relay.system.speak;
 
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Brokers whose threads have more work than time. */
@@ -23,7 +28,6 @@ class BusyBrokerTest {
 
     private final Stage stage = new Stage(1);
     private final int[] heardInSmallRooms = new int[SMALL_ROOMS];
-    private long frameCostNs;
 
     @Test
     void smallRoomsGiveWayToALargeOneAndComeBack() {
@@ -37,13 +41,12 @@ class BusyBrokerTest {
         var brokers = List.of(stage.broker(Lane.A), stage.broker(Lane.B));
         for (SimNode broker : stage.cluster.nodes(Role.BROKER)) {
             broker.process().setDatagramCostNs(10_000);
-            chargeForFrames(broker, broker.counter("frames_admitted_total"));
         }
-        frameCostNs = 3 * SECOND / (50 * SMALL_ROOMS);
+        setFrameCostNs(3 * SECOND / (50 * SMALL_ROOMS));
 
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         stage.run(3 * SECOND);
-        frameCostNs = 0;
+        setFrameCostNs(0);
 
         assertThat(stage.finish(ann)).hasSizeGreaterThan(130).isEqualTo(ann.sent);
         assertThat(stage.longestGapMs()).isLessThanOrEqualTo(500);
@@ -57,12 +60,7 @@ class BusyBrokerTest {
 
     @Test
     void aThousandSpeakersAreToldOfANewBrokerOverSeveralTurns() {
-        for (int i = 0; i < 1000; i++) {
-            String token = stage.cluster.token("guest" + i, Stage.ROOM, Claims.Access.SPEAKER);
-            stage.new Caster(token, SpeakerOptions.DEFAULT).talking = false;
-            stage.run(MS);
-        }
-        stage.run(2 * SECOND);
+        seatGuests(1000);
         Address survivor = stage.broker(Lane.B).addressOf(Role.BROKER);
         Map<Long, Integer> sentAtOnce = new HashMap<>();
         stage.lost = (from, _) -> {
@@ -76,6 +74,53 @@ class BusyBrokerTest {
         assertThat(Collections.max(sentAtOnce.values())).isBetween(200, 600);
     }
 
+    @Test
+    void aHandOffIsNoNewsToTheRoomsOtherSpeakers() {
+        List<Stage.Caster> guests = seatGuests(300);
+        Set<Address> bystanders =
+                guests.stream().skip(1).map(guest -> guest.device.address()).collect(toSet());
+        int[] sent = {0};
+        stage.lost = (_, to) -> {
+            sent[0] += bystanders.contains(to) ? 1 : 0;
+            return false;
+        };
+
+        stage.cluster.ok(new Write.GrantFloor(Stage.ROOM, "guest0"));
+        long handOffNs = stage.now();
+        stage.run(2 * MS);
+        assertThat(guests.getFirst().machine.grant()).isPositive();
+        stage.run(handOffNs + 900 * MS - stage.now());
+
+        assertThat(sent[0]).as("at most two pings on each lane").isLessThanOrEqualTo(2 * 2 * bystanders.size());
+    }
+
+    @Test
+    void aRestartedBrokerIsNotReadyWhileItTurnsSpeakersAway() {
+        List<Stage.Caster> guests = seatGuests(600);
+        Node node = stage.broker(Lane.A);
+        stage.cluster.fleet().kill(node);
+        stage.cluster.fleet().start(node);
+        SimNode broker = stage.cluster.node(node.name());
+        broker.process().setWorkNs(3 * MS);
+
+        stage.cluster.world().runUntil(() -> broker.counter(Homecoming.GAUGE) > 0, 10 * SECOND);
+
+        assertThat(broker.counter(Homecoming.GAUGE)).isOne();
+        assertThat(guests.stream().filter(guest -> guest.lanes < 2).count()).isZero();
+    }
+
+    private List<Stage.Caster> seatGuests(int count) {
+        List<Stage.Caster> guests = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            String token = stage.cluster.token("guest" + i, Stage.ROOM, Claims.Access.SPEAKER);
+            guests.add(stage.new Caster(token, SpeakerOptions.DEFAULT));
+            guests.getLast().talking = false;
+            stage.run(MS);
+        }
+        stage.run(2 * SECOND);
+        return guests;
+    }
+
     private void openSmallRoom(int number) {
         String room = "small" + number;
         stage.cluster.ok(new Write.CreateRoom(room));
@@ -85,9 +130,7 @@ class BusyBrokerTest {
     }
 
     /** Opening, judging and passing on a frame is far dearer than taking it from the socket. */
-    private void chargeForFrames(SimNode broker, long charged) {
-        long admitted = broker.counter("frames_admitted_total");
-        broker.process().spend((admitted - charged) * frameCostNs);
-        stage.cluster.world().after(MS / 10, () -> chargeForFrames(broker, admitted));
+    private void setFrameCostNs(long eachNs) {
+        stage.cluster.nodes(Role.BROKER).forEach(broker -> broker.process().setCostNs("frames_admitted_total", eachNs));
     }
 }
