@@ -92,8 +92,9 @@ final class Gate {
         long stampUs = cipher.stampUs();
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
-        if ((from.isMeasured() && otherByNs == 0) || nowNs - sentNs < Jam.SLOW_NS) {
-            jam.onAudio(from.id, nowNs - sentNs, nowNs); // before a pong, a slow handshake makes any audio look slow
+        // Before a pong, a slow handshake makes any audio look slow, but not ever slower.
+        if (((from.isMeasured() || heard.hasSlowedDown()) && otherByNs == 0) || nowNs - sentNs < Jam.SLOW_NS) {
+            jam.onAudio(from.id, nowNs - sentNs, nowNs);
         }
         boolean skipsOne =
                 head.previous().isAfter(heard.seen) && heard.isPlaying(nowNs) && !heard.seen.equals(Mark.NONE);
@@ -101,7 +102,9 @@ final class Gate {
         boolean lostOne = skipsOne && head.previous().isAfter(mark()); // else a standby may only have paused
         lossyUntilNs = lostOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
         heard.seen = head.previous().isAfter(heard.seen) ? head.previous() : heard.seen;
-        heard.count((int) (head.holdMs() / USUAL_FRAME_MS) + 1, asUsualFrames(missed), nowNs);
+        // A thinned datagram stands for the frames that were left out too, or an old loss would count for seconds.
+        long spansMs = head.busy() ? Math.max(head.nextMs(), head.holdMs()) : head.holdMs() + USUAL_FRAME_MS;
+        heard.count((int) (spansMs / USUAL_FRAME_MS), asUsualFrames(missed), nowNs);
         long fresh = 0;
         if (body.remaining() > 0) {
             datagrams++;

@@ -83,6 +83,11 @@ final class Reception {
         return busy;
     }
 
+    /** Whether its audio now takes longer on the way than it did, by more than jitter. */
+    boolean hasSlowedDown() {
+        return queueNs > FLAW_NS;
+    }
+
     boolean isLosing() {
         return lostShare > STRAINING_LOSS;
     }
