@@ -38,11 +38,13 @@ final class Line implements Failover.Standby {
     private final Backoff backoff;
     private String server;
     private String cell = "";
+    private String behind = "";
     private @Nullable Dialer dialer;
     private @Nullable Session session;
     private @Nullable AudioKeys keys;
     private long helloNs;
     private long repeatAtNs;
+    private long repeatedNs;
     private long hurriedNs;
     private long restedNs;
     private long heardNs;
@@ -81,6 +83,12 @@ final class Line implements Failover.Standby {
         if (dialer != null) {
             dialer.expectAnswersIn(answerNs);
         }
+        return this;
+    }
+
+    /** The server that its hello asks it to stand by for. */
+    Line standingByFor(String itsServer) {
+        behind = itsServer;
         return this;
     }
 
@@ -225,8 +233,19 @@ final class Line implements Failover.Standby {
             repeatAtNs = 0;
             dialer.hurry();
             if (nowNs >= askByNs) {
+                repeatHello(dialer, nowNs);
                 cover(Mark.NONE);
             }
+        }
+    }
+
+    /** A welcome dates audio from the first hello, which may have been lost long ago. So a ping goes with this one. */
+    private void repeatHello(Dialer call, long nowNs) {
+        call.hurry();
+        repeatAtNs = Math.max(call.onTick(), nowNs + jam.waitNs(nowNs));
+        repeatedNs = nowNs;
+        if (nowNs - helloNs >= Covers.STEADILY_NS) {
+            send(new Request.Ping(nowNs, false, 0, behind, "", 0));
         }
     }
 
@@ -381,7 +400,12 @@ final class Line implements Failover.Standby {
 
     @Override
     public void cover(Mark after) {
-        send(new Request.Cover(after, clock.isKnown() ? Math.max(0, clock.latestPeerUs(env.nowNs())) : 0));
+        long nowNs = env.nowNs();
+        boolean isOverdue = nowNs - Math.max(helloNs, repeatedNs) > rttNs + Covers.STEADILY_NS;
+        if (dialer != null && session != null && isOverdue && nowNs >= busyUntilNs && !jam.isOn(nowNs)) {
+            repeatHello(dialer, nowNs);
+        }
+        send(new Request.Cover(after, clock.isKnown() ? Math.max(0, clock.latestPeerUs(nowNs)) : 0));
     }
 
     @Override

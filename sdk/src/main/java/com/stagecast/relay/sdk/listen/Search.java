@@ -110,7 +110,8 @@ final class Search implements Locator.Events {
             return null;
         }
         Line dialled = new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server))
-                .expecting(rttNs);
+                .expecting(rttNs)
+                .standingByFor(server);
         if (standby.voucher().length > 0) {
             dialled.skipProbe(standby.voucher(), cell, rttNs);
         }

@@ -3,9 +3,7 @@ package com.stagecast.relay.system.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.fuzz.SeedRun;
-import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,25 +26,6 @@ class KnownGapsTest {
         assertThat(SeedRun.run(Scenario.parse(read("phones-in-tunnels") + "standby_share = 0.01"))
                         .violations())
                 .isEmpty();
-    }
-
-    @Test
-    @KnownIssue("the gap")
-    void aFarPhoneThatHasNotYetReachedItsRestartedStandbyLosesUnder500Ms() {
-        Show show = new Show(1, 2, 1);
-        Phone phone = show.seat(1, 200).getFirst();
-        SimNode standby = show.cluster.node(phone.machine.standby());
-        Address address = standby.process().address();
-        show.kill(standby);
-        show.cluster.fleet().start(standby.node());
-        show.loses = (from, to, _) -> from.equals(phone.process.address()) && to.equals(address);
-        show.run(4000);
-
-        show.loses = (_, _, _) -> false;
-        show.kill(show.serverOf(phone));
-        show.run(3000);
-
-        assertThat(phone.gapMs()).as("the gap").isLessThanOrEqualTo(500);
     }
 
     private static String read(String name) throws IOException {

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,5 +115,25 @@ class SpareTest {
         show.run(500);
 
         assertThat(phone.receivedAudio).isBetween(1L, 20L);
+    }
+
+    /** The server dies at each point of the listener's cycle of hellos. */
+    @ParameterizedTest
+    @ValueSource(ints = {4000, 4200, 4400, 4600, 4800, 5000, 5200, 5400, 5600})
+    void aFarPhoneThatHasNotYetReachedItsRestartedStandbyLosesUnder500Ms(int cutOffMs) {
+        Show show = new Show(1, 2, 1);
+        Phone phone = show.seat(1, 200).getFirst();
+        SimNode standby = show.cluster.node(phone.machine.standby());
+        Address address = standby.process().address();
+        show.kill(standby);
+        show.cluster.fleet().start(standby.node());
+        show.loses = (from, to, _) -> from.equals(phone.process.address()) && to.equals(address);
+        show.run(cutOffMs);
+        show.loses = (_, _, _) -> false;
+
+        show.kill(show.serverOf(phone));
+        show.run(3000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
     }
 }
