@@ -65,7 +65,7 @@ Each row is 2,000 seeds that had not been run before. Every gap that a row found
 | ee39c96 | 40,001 | 1 | 676 ms | 4 |
 
 The last is seed 41010, in a cell of two. The other server had restarted, and the listener's uplink then lost every datagram for over 2 s, so its handshake was still unanswered when its own server died.
-The hello that got through was old, which dated the audio as too late until a ping came back. There was no third server to be the spare. Dialling a standby afresh once it is in doubt would help, if the two hellos cannot race.
+The hello that got through was old, which dated the audio as too late until a ping came back. There was no third server to be the spare. [That has been fixed since](bug-old-hello-dates-a-standby.md).
 
 One rule of the judge was relaxed on the way, after seeds 3893 and 5444 failed on it. A newcomer who never hears is no longer charged the time in its own link's bursts and stalls, as no other gap is.
 

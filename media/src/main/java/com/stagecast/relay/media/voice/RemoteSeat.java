@@ -223,7 +223,7 @@ final class RemoteSeat extends Seat {
     }
 
     private void onPing(Request.Ping ping, long nowNs) {
-        if (greeting != null) {
+        if (greeting != null && !mayPrecedeWelcome(ping, greeting, nowNs)) {
             greeting = null;
             seats().takeUp(this);
             if (state() == State.CLOSED) {
@@ -261,6 +261,11 @@ final class RemoteSeat extends Seat {
         if (keyTurn != seats().renewals.keyTurn()) {
             renew();
         }
+    }
+
+    /** A listener who needs its standby at once pings it with the hello, and may yet lose the welcome. */
+    private boolean mayPrecedeWelcome(Request.Ping ping, Greeting sent, long nowNs) {
+        return state() == State.STANDING_BY && !ping.wantsSeat() && nowNs - sent.helloNs() < FIRST_LEASE_NS;
     }
 
     private void renew() {

@@ -77,6 +77,8 @@ final class Backups {
         // One server keeps only one session.
         if (standby == null || standby.server().equals(line.server()) || (!nextIsSpare && standby.keys() == null)) {
             promote();
+        } else if (nextIsSpare && line.keys() != null && standby.owesAnswer(nowNs) && !standby.isInDoubt(nowNs)) {
+            standby.pingAfresh(); // the last may have been lost on our own link, which is now back
         }
     }
 
@@ -105,8 +107,11 @@ final class Backups {
         } else if (!answered && !next.isInDoubt(nowNs)) {
             return;
         } else if (nextIsSpare && hearsServer && !isBetter) {
-            Line.hangUp(next);
-            next = null;
+            // It is kept while the standby, which was asked in vain, owes the answer to a ping.
+            if (!answered || next.isInDoubt(nowNs) || !standby.owesAnswer(nowNs)) {
+                Line.hangUp(next);
+                next = null;
+            }
         } else if (answered && (hearsServer || !nextIsSpare)) {
             promote();
         } else if (answered) { // either may be needed yet
@@ -131,7 +136,7 @@ final class Backups {
         // A second hello to one server must not race the first, which would end its session.
         long atNs = spare.name().equals(standby.server())
                 ? Math.max(silentAtNs, standby.doubtAtNs())
-                : Math.min(silentAtNs, ifUntried(standby.doubtAtNs()));
+                : Math.min(silentAtNs, ifUntried((next == null ? standby : next).doubtAtNs()));
         return next == null ? atNs : Math.max(atNs, silentAtNs(next)); // it would replace one that plays
     }
 

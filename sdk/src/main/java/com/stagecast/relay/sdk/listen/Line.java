@@ -170,6 +170,11 @@ final class Line implements Failover.Standby {
         return waitingSinceNs() == 0 ? 0 : nowNs - waitingSinceNs();
     }
 
+    /** Whether a ping is under way, or about to go. */
+    boolean owesAnswer(long nowNs) {
+        return waitingSinceNs() != 0 || isPingDue(nowNs);
+    }
+
     private long waitingSinceNs() {
         return keys == null ? Math.max(heardNs, busyUntilNs) : unansweredSinceNs;
     }

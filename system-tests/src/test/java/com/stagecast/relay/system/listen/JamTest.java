@@ -73,6 +73,26 @@ class JamTest {
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
     }
 
+    /** Such a server refuses to cover for anybody who asks. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 90, 200})
+    void soDoThoseOfServersWhoseNetworkHasJustBeenFull(int rttMs) {
+        fill();
+        List<Phone> far = show.seat(40, rttMs);
+        far.forEach(phone -> phone.loss = 0.01);
+        limit(0.7, false);
+        show.run(3000);
+        show.bottleneck = null;
+        show.run(500);
+        assertThat(show.count("frames_per_datagram")).isEqualTo(2 * 6);
+
+        show.phones.forEach(Phone::startCounting);
+        show.kill(show.serverOf(far.getFirst()));
+        show.run(3000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
+    }
+
     @Test
     void aLimitOnBytesCostsSomeFramesRatherThanAllOfThem() {
         fill();
