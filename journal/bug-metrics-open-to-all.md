@@ -11,4 +11,4 @@ Binding loopback was not chosen: it would have broken every Prometheus, every lo
 
 **Cost.** A Prometheus that comes from a public address needs `metrics_address`. The probes stay open, and a proxy that forwards the port from a private address passes for a private caller.
 
-**Test.** `HealthTest`.
+**Test.** `HealthTest`. `ClusterFileTest.keepsMetricsOffThePublicAddressByDefault` shows what is left, and is expected to fail.

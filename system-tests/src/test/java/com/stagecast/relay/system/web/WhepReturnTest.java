@@ -24,7 +24,7 @@ class WhepReturnTest {
         for (int turn = 0; turn < 13; turn++) {
             Node sender = turn % 2 == 0 ? show.owner : show.standby;
             show.edges.kill(sender);
-            show.run(turn % 3 * 1500);
+            show.run(turn % 3 * 1500L);
             show.edges.start(sender);
             show.run(4000);
         }
@@ -41,7 +41,7 @@ class WhepReturnTest {
             Node node = (turn % 2 == 0) == standbyFirst ? show.standby : show.owner;
             show.cluster.ok(new Write.Drain(Write.Target.NODE, node.name(), 10_000));
             show.cluster.world().runUntil(() -> show.counter(node, "listeners") == 0, 10 * Timing.SECOND);
-            show.run(turn % 3 * 1000);
+            show.run(turn % 3 * 1000L);
             show.edges.kill(node);
             show.run(1000);
             show.edges.start(node);
