@@ -24,11 +24,13 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,28 +45,44 @@ class FloodOfHellosTest {
     @ValueSource(booleans = {true, false})
     void othersStillJoinAtOnce(boolean hellosOpen) {
         cluster.ok(new Write.CreateRoom("final"));
-        assertOthersJoinAtOnce("nonsense", hellosOpen);
+        assertOthersJoinAtOnce(List.of("nonsense"), hellosOpen);
     }
 
     @Test
     void othersStillJoinAtOnceIfItsTokenIsGood() {
         cluster.ok(new Write.CreateRoom("final"));
-        assertOthersJoinAtOnce(cluster.token("troll", "final", Access.LISTENER), true);
+        assertOthersJoinAtOnce(goodTokens(1), true);
     }
 
-    private void assertOthersJoinAtOnce(String floodersToken, boolean hellosOpen) {
+    @Test
+    @KnownIssue("an honest join's wait")
+    void othersStillJoinAtOnceIfItHasManyGoodTokens() {
+        cluster.ok(new Write.CreateRoom("final"));
+        assertOthersJoinAtOnce(goodTokens(500), true);
+    }
+
+    private List<String> goodTokens(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> cluster.token("troll " + n, "final", Access.LISTENER))
+                .toList();
+    }
+
+    private void assertOthersJoinAtOnce(List<String> floodersTokens, boolean hellosOpen) {
         voice.process().setWorkNs(600_000);
         SimProcess flooder = cluster.client();
-        flooder.run(new Flooder(flooder, floodersToken, hellosOpen));
+        flooder.run(new Flooder(flooder, floodersTokens, hellosOpen));
         cluster.world().runFor(SECOND);
 
         for (int i = 1; i <= 20; i++) {
             JoinRequest join = new JoinRequest(cluster.token("fan " + i, "final", Access.LISTENER), new byte[0]);
             long startNs = cluster.world().nowNs();
             Rogue fan = new Rogue(cluster, server, Dialer.Greeting.withToken(join.toBytes()), i);
-            cluster.world().runUntil(() -> Answers.lastReply(fan) instanceof Reply.Welcome, SECOND);
+            cluster.world()
+                    .runUntil(() -> !fan.answers.isEmpty() && Answers.lastReply(fan) instanceof Reply.Welcome, SECOND);
 
-            assertThat(cluster.world().nowNs() - startNs).isLessThan(200 * MS);
+            assertThat(cluster.world().nowNs() - startNs)
+                    .as("an honest join's wait")
+                    .isLessThan(200 * MS);
         }
     }
 
@@ -102,13 +120,14 @@ class FloodOfHellosTest {
     /** Begins 2,000 handshakes a second, and heeds no advice to wait. */
     private final class Flooder implements Machine {
         private final SimProcess process;
-        private final String token;
+        private final List<String> tokens;
         private final boolean hellosOpen;
         private final Map<Long, Dialer> dialers = new HashMap<>();
         private long nextNs;
+        private int begun;
 
-        Flooder(SimProcess process, String token, boolean hellosOpen) {
-            this.token = token;
+        Flooder(SimProcess process, List<String> tokens, boolean hellosOpen) {
+            this.tokens = tokens;
             this.process = process;
             this.hellosOpen = hellosOpen;
         }
@@ -135,8 +154,8 @@ class FloodOfHellosTest {
         public long onTick() {
             if (process.nowNs() >= nextNs) {
                 nextNs = process.nowNs() + 10 * MS;
-                byte[] body = new JoinRequest(token, new byte[0]).toBytes();
                 for (int i = 0; i < 20; i++) {
+                    byte[] body = new JoinRequest(tokens.get(begun++ % tokens.size()), new byte[0]).toBytes();
                     Dialer dialer = new Dialer(
                             process, cluster.relay().trust(), server, _ -> true, Dialer.Greeting.withToken(body));
                     dialers.put(dialer.id(), dialer);
