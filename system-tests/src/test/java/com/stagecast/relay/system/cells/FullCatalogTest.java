@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One node has next to no memory, so the cluster may hold only the least catalog that any may. */
@@ -155,16 +156,23 @@ class FullCatalogTest {
         assertThat(answers.getLast()).isInstanceOf(Answer.Ok.class);
     }
 
-    @Test
-    void thirtyRoomsAdminsLeaveOpenCallsForAnother() {
+    @ParameterizedTest
+    @CsvSource({"30, true", "1500, false"})
+    void manyRoomsAdminsLeaveOpenCallsForAnotherOrElseForTheBackend(int rooms, boolean namesARoom) {
         cluster.ok(new Write.CreateRoom("yours"));
         List<Answer<Read.Counts>> yours = new ArrayList<>();
-        for (int greedy = 0; greedy < 30; greedy++) {
-            for (int i = 0; i < 600; i++) {
+        for (int greedy = 0; greedy < rooms; greedy++) {
+            for (int i = 0; i < 18_000 / rooms; i++) {
                 callFor("greedy-" + greedy, new Read.GetCounts("yours"), new ArrayList<>());
             }
         }
-        callFor("yours", new Read.GetCounts("yours"), yours);
+        SimNode member = cluster.nodes(Role.REGISTRY).getFirst();
+        if (namesARoom) {
+            callFor("yours", new Read.GetCounts("yours"), yours);
+        } else {
+            member.process()
+                    .post(() -> member.machine(Registry.class).call("", new Read.GetCounts("yours"), yours::add));
+        }
         cluster.world().runFor(3 * SECOND);
 
         assertThat(yours).singleElement().isInstanceOf(Answer.Ok.class);
