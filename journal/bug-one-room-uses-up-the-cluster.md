@@ -12,4 +12,4 @@
 
 **Cost.** A removal by such a token goes through the log twice; not measured. One room's token gets about half of each limit. Enough rooms still fill any finite pool for other rooms' tokens, by arithmetic some 15 for diagnoses and 850 for removals, but not for the backend's.
 
-**Tests.** `FullCatalogTest`: `oneRoomsAdminLeavesRemovalsForTheOthers`, `oneRoomsAdminLeavesOpenCallsForTheOthers`, `thirtyRoomsAdminsLeaveRemovalsForAnother`, `thirtyRoomsAdminsLeaveOpenCallsForAnother`. `RoomSharesTest`.
+**Tests.** `FullCatalogTest`: `oneRoomsAdminLeavesRemovalsForTheOthers`, `oneRoomsAdminLeavesOpenCallsForTheOthers`, `thirtyRoomsAdminsLeaveRemovalsForAnother`, `manyRoomsAdminsLeaveOpenCallsForAnotherOrElseForTheBackend`. `RoomSharesTest`.
