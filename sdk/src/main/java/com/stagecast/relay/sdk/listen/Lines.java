@@ -170,6 +170,16 @@ final class Lines {
         });
     }
 
+    /** The application has had the thread meanwhile. What was promised for that time may be waiting in the socket. */
+    void onUnread(long sinceNs, long nowNs) {
+        for (int place = 0; place < PLACES; place++) {
+            Line line = at(place);
+            if (line != null && line.heard.isSound(sinceNs) && !line.heard.isSound(nowNs)) {
+                line.heard.excuseUntil(line.heard.promisedByNs() + nowNs - sinceNs, nowNs);
+            }
+        }
+    }
+
     void hangUpAll() {
         backups.hangUpAll();
         Line.hangUp(server);

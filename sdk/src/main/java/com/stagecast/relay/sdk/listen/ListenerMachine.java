@@ -210,9 +210,11 @@ public final class ListenerMachine implements Machine {
 
     private void play(long sinceNs) {
         while (gate.hasNext(sinceNs) && state != ListenerState.ENDED && !hasSlept()) {
-            Frame frame = gate.next(env.nowNs());
+            long begunNs = env.nowNs();
+            Frame frame = gate.next(begunNs);
             if (frame != null) {
                 aside.accept(() -> handOver(frame));
+                lines.onUnread(begunNs, env.nowNs());
                 if (!handedOver) {
                     gate.onNotPlayed();
                 }
