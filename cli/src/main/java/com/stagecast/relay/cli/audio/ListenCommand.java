@@ -5,6 +5,7 @@ import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -116,15 +117,22 @@ public final class ListenCommand implements Callable<Integer> {
         OpusWriter writer = new OpusWriter(out, ThreadLocalRandom.current().nextInt());
         Recording recording = new Recording(writer);
         long startNs = System.nanoTime();
+        boolean live = piped && !Files.isRegularFile(Path.of("/dev/stdout"));
+        long lookedNs = ClientLoop.fromNanoTime(startNs);
         try (writer) {
             while (!interrupted && (System.nanoTime() - startNs) / 1e9 < seconds) {
                 Frame frame = inbox.poll(POLL);
+                long nowNs = ClientLoop.fromNanoTime(System.nanoTime());
+                if (live && nowNs - lookedNs > Timing.MAX_AGE_NS) {
+                    recording.onStall(nowNs);
+                }
+                lookedNs = nowNs;
                 if (frame != null) {
                     recording.add(frame);
                 } else if (inbox.status().state() == ListenerState.ENDED) {
                     break;
                 } else if (piped) {
-                    recording.catchUp(ClientLoop.fromNanoTime(System.nanoTime()));
+                    recording.catchUp(nowNs);
                 }
                 if (piped) {
                     writer.flush();

@@ -16,6 +16,7 @@ final class Recording {
     private final OpusWriter out;
     private @Nullable Frame last;
     private long lastStartUs;
+    private long stoodStillUntilNs = Long.MIN_VALUE;
     private long packets;
     private long notOpus;
 
@@ -30,7 +31,9 @@ final class Recording {
             notOpus++;
             return;
         }
-        if (last != null) {
+        if (last == null || last.captureNs() < stoodStillUntilNs) {
+            lastStartUs = out.endUs();
+        } else {
             long byClockUs = (frame.captureNs() - last.captureNs()) / 1000;
             long byMediaUs = frame.mediaUs() - last.mediaUs();
             // The speaker's own timeline is exact, but each take has its own, and a take's first frame can be lost.
@@ -51,9 +54,14 @@ final class Recording {
 
     /** Writes the silence that no frame can fill any more, so that a live player does not get it all afterwards. */
     void catchUp(long nowNs) throws IOException {
-        if (last != null) {
+        if (last != null && last.captureNs() >= stoodStillUntilNs) {
             out.silenceUntil(lastStartUs + (nowNs - Timing.MAX_AGE_NS - last.captureNs()) / 1000);
         }
+    }
+
+    /** Leaves out the silence of a stall that has just ended. A live player has waited it out, and would stay behind by it. */
+    void onStall(long nowNs) {
+        stoodStillUntilNs = nowNs - Timing.MAX_AGE_NS;
     }
 
     long packets() {

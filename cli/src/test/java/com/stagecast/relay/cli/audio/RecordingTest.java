@@ -67,6 +67,17 @@ class RecordingTest {
     }
 
     @Test
+    void writesNoSilenceForTheTimeThatALiveOutputStoodStill() throws IOException {
+        recording.add(frame(1, 10, 0, 70_000));
+        recording.onStall(75_000_000_000L);
+        recording.catchUp(75_000_000_000L);
+        recording.add(frame(1, 250, 4800, 74_800));
+        recording.add(frame(1, 251, 5800, 75_800));
+
+        assertThat(startsMs(SPEECH.length)).containsExactly(0L, 20L, 1020L);
+    }
+
+    @Test
     void countsFramesThatAreNotOpus() throws IOException {
         recording.add(new Frame(1, 1, true, 0, 20_000, 0, Lane.A, 1, new byte[0]));
 
