@@ -11,7 +11,7 @@ A sweep needs more: every server has its claims on record, or has been missed by
 
 **Considered.** Keeping only the cut server's own assignments is not enough, since a listener can fail over to it during the cut.
 
-**Cost.** While a voice server and a bridge of one cell are both away, nothing is swept there. A cell that reached a million assignments that way would send newcomers elsewhere until one of the two is back or removed.
+**Cost.** While a voice server and a bridge of one cell are both away, nothing is swept there. A cell that reached a million assignments that way would send newcomers elsewhere until one of the two is back or removed. That was [mended later](bug-lost-host-stops-sweeps.md).
 A server that is cut off together with the only bridge that feeds it has [its own entry](bug-cut-off-host-taken-for-dead.md). Two new messages between nodes.
 
 **Test.** `TrueListsTest`: the three cases with a cut.

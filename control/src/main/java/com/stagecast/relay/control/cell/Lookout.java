@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * What a member knows of its cell's voice servers. One that it does not hear may be dead, or cut off and playing on.
- * Audio reaches a server only through a bridge, so the bridges are asked which.
+ * Audio reaches a server only through a bridge, so the bridges are asked which. If a bridge is silent too, the registry knows from
+ * its broker.
  */
 final class Lookout {
     private static final long ASK_AFTER_NS = 500 * Timing.MS;
@@ -41,6 +42,7 @@ final class Lookout {
     private final Directory directory;
     private final Map<String, Beat> heartbeats = new HashMap<>();
     private final Map<Witness, Dated> sightings = new HashMap<>();
+    private final Map<Witness, Dated> registrysWords = new HashMap<>();
     private final Writer out = new Writer();
 
     private record Dated(Sighting word, long atNs) {}
@@ -48,7 +50,7 @@ final class Lookout {
     /** Both times are on this member's clock. */
     private record Beat(Heartbeat word, long atNs, long recordedNs) {}
 
-    private record Witness(String bridge, String server) {}
+    private record Witness(String node, String server) {}
 
     Lookout(NodeContext context, Mesh mesh, Directory directory) {
         env = context.env();
@@ -74,15 +76,18 @@ final class Lookout {
         return earliestNs;
     }
 
-    void onSighting(String bridge, Sighting sighting) {
+    void onSighting(Link from, Sighting sighting) {
         if (mesh.catalog().node(sighting.server()) != null) {
-            sightings.put(new Witness(bridge, sighting.server()), new Dated(sighting, env.nowNs()));
+            (from.role() == Role.REGISTRY ? registrysWords : sightings)
+                    .put(new Witness(from.node(), sighting.server()), new Dated(sighting, env.nowNs()));
         }
     }
 
     void onRound() {
         heartbeats.keySet().removeIf(server -> mesh.catalog().node(server) == null);
-        sightings.values().removeIf(sighting -> env.nowNs() - sighting.atNs() > SIGHTING_LIFE_NS);
+        for (Map<Witness, Dated> words : List.of(sightings, registrysWords)) {
+            words.values().removeIf(sighting -> env.nowNs() - sighting.atNs() > SIGHTING_LIFE_NS);
+        }
         names(Role.VOICE).filter(server -> silentNs(server) >= ASK_AFTER_NS).forEach(server -> {
             new DirectoryMessage.Missing(server).write(out);
             mesh.links(Role.BRIDGE).forEach(bridge -> bridge.send(out));
@@ -111,11 +116,29 @@ final class Lookout {
                         : seemsDead(server) && !hasGhosts(server));
     }
 
-    /** Whether it is sure that nobody hears without a claim on record. It is not while a bridge is missing too. */
+    /** Whether it is sure that nobody hears without a claim on record. */
     boolean accountsForAll() {
         return names(Role.VOICE)
-                .allMatch(server ->
-                        silentNs(server) < MISSED_AFTER_NS ? isOnRecord(server) : isMissedByEveryBridge(server));
+                .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
+                        ? isOnRecord(server)
+                        : isMissedByEveryBridge(server) || isMissedByTheBrokers(server));
+    }
+
+    /** Asks what {@link #accountsForAll} cannot learn in the cell. */
+    void askRegistry() {
+        for (String server : unaccounted()) {
+            new DirectoryMessage.Missing(server).write(out);
+            mesh.links(Role.REGISTRY).forEach(member -> member.send(out));
+        }
+    }
+
+    private boolean isMissedByTheBrokers(String server) {
+        List<Boolean> seen = registrysWords.values().stream()
+                .map(Dated::word)
+                .filter(word -> word.server().equals(server))
+                .map(Sighting::seen)
+                .toList();
+        return seemsDead(server) && !seen.isEmpty() && !seen.contains(true);
     }
 
     /** The silent servers that a bridge, silent too, may still be feeding. Only that bridge's broker can tell. */

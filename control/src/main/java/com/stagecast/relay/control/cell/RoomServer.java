@@ -226,8 +226,9 @@ public final class RoomServer implements Machine, CellRecords {
 
     private void onMessage(Link from, Reader in) {
         DirectoryMessage message = DirectoryMessage.read(in);
-        if (from.role() == Role.BRIDGE && message instanceof DirectoryMessage.Sighting sighting) {
-            lookout.onSighting(from.node(), sighting);
+        boolean isWitness = from.role() == Role.BRIDGE || from.role() == Role.REGISTRY;
+        if (isWitness && message instanceof DirectoryMessage.Sighting sighting) {
+            lookout.onSighting(from, sighting);
             return;
         } else if (from.role() != Role.VOICE) {
             throw new MalformedException("only voice servers claim seats");

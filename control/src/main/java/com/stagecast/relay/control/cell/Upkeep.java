@@ -126,11 +126,14 @@ final class Upkeep {
 
     /** Any unclaimed assignment may be that of somebody who has failed over to a server which is out of touch. */
     private void sweep() {
-        if (roundsLed * ROUND_NS >= Directory.SWEEP_NS
-                && directory.assignmentCount() > directory.listedCount()
-                && lookout.accountsForAll()) {
+        if (roundsLed * ROUND_NS < Directory.SWEEP_NS || directory.assignmentCount() <= directory.listedCount()) {
+            return;
+        }
+        if (lookout.accountsForAll()) {
             roundsLed = 0;
             submit(new Command.Sweep());
+        } else {
+            lookout.askRegistry();
         }
     }
 

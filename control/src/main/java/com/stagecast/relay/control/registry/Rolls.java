@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
@@ -17,6 +18,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -127,6 +129,16 @@ final class Rolls {
                 || catalog.slots().stream()
                         .map(Slot::lastHolder)
                         .anyMatch(broker -> !broker.isEmpty() && !isCalledBy(broker));
+    }
+
+    /** A directory forgets nobody while a server that it misses may be playing. */
+    void onMissing(Link from, Reader in) {
+        if (from.role() != Role.DIRECTORY
+                || !(DirectoryMessage.read(in) instanceof DirectoryMessage.Missing(String server))) {
+            throw new MalformedException("not a directory's question for the registry");
+        }
+        from.send(
+                new DirectoryMessage.Sighting(server, !catalog.hasCaughtUp() || mayBeFed(server)).write(new Writer()));
     }
 
     boolean isCalledBy(String broker) {

@@ -74,10 +74,10 @@ public sealed interface DirectoryMessage {
     /** Those of some {@link Covers} whose seat no server holds. */
     record Unheld(List<Seat.At> seats) implements DirectoryMessage {}
 
-    /** Asks a bridge about a voice server that a member does not hear. */
+    /** Asks a bridge, or the registry, about a voice server that a member does not hear. */
     record Missing(String server) implements DirectoryMessage {}
 
-    /** Whether the bridge hears it. */
+    /** Whether the bridge hears it; or, from the registry, whether any may be feeding it. */
     record Sighting(String server, boolean seen) implements DirectoryMessage {}
 
     /** Clears the writer, and writes this message with its topic. */

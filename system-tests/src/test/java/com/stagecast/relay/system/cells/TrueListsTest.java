@@ -131,6 +131,28 @@ class TrueListsTest {
     }
 
     @Test
+    void theDepartedAreForgottenOnceAHostWithABridgeIsDeadButNotWhileItPlaysOn() {
+        Fan fan = show.seat(1, ONE).getFirst();
+        List<Node> host =
+                List.of(show.serverOf(fan), show.nodes(Role.BRIDGE, ONE).getFirst());
+        List<Node> rest =
+                show.nodes(ONE).stream().filter(node -> !host.contains(node)).toList();
+        host.forEach(node -> show.cut(node, rest));
+        show.runFor(80 * SECOND);
+        assertThat(fan.hears()).isTrue();
+        assertAssigned(fan);
+
+        fan.phone.kill();
+        show.inject(Kind.DESTROY, host);
+        show.runFor(80 * SECOND);
+
+        assertThat(members)
+                .allSatisfy(
+                        member -> assertThat(show.cluster.node(member.name()).counter("directory_assignments"))
+                                .isZero());
+    }
+
+    @Test
     void aListenerStaysListedWhileItMovesToAServerThatCannotSaySo() {
         Fan fan = show.seat(1, ONE).getFirst();
         Node next = show.cluster.node(fan.machine.standby()).node();
