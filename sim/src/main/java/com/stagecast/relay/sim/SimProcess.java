@@ -123,6 +123,11 @@ public final class SimProcess implements Env {
         datagramCostNs = costNs;
     }
 
+    /** Takes its thread for a while, within the work at hand. It needs a cost for datagrams too. */
+    public void spend(long costNs) {
+        core.spend(costNs);
+    }
+
     /** Adds to a datagram's cost each time that it raises this counter. */
     public void setCostNs(String counter, long eachNs) {
         dearWork = counters.get(counter);
