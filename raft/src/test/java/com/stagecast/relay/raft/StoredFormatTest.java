@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.protocol.wire.Role;
@@ -186,13 +187,14 @@ class StoredFormatTest {
         assertThat(repair().findings()).isEmpty();
     }
 
+    /** The power fails between the cut and the sync of the entry that follows it. */
     @Test
     void aLogThatALeaderHasCutBackIsWhole() throws Exception {
         try (TestGroup group = new TestGroup(root.resolve("cut"), 3).startAll()) {
             String leader = group.write("first").name;
             group.settledLines();
             String follower = group.othersThan(leader).getFirst();
-            disk = group.disk(follower);
+            disk = root.resolve("image");
             group.othersThan(follower).forEach(group::stop);
             Standing at = group.status().getFirst();
             Member address = group.seeds.get(group.names().indexOf(follower));
@@ -201,13 +203,15 @@ class StoredFormatTest {
                 one.append(at.last(), 50).join();
                 one.append(TermIndex.valueOf(at.term() + 10, at.last().getIndex() + 50), 1)
                         .join();
+                group.get(follower).onSync =
+                        () -> assertThatNoException().isThrownBy(() -> Disks.copy(group.disk(follower), disk));
                 next.append(at.last(), 1).join();
             }
             group.stopAll();
 
             Repair.Contents contents = repair();
 
-            assertThat(contents.last().getIndex()).isEqualTo(at.last().getIndex() + 1);
+            assertThat(contents.last().getIndex()).isEqualTo(at.last().getIndex());
             assertThat(contents.findings()).isEmpty();
         }
     }

@@ -147,7 +147,7 @@ class RestoreTest {
         assertThat(dir.keys("new").newcomerIn()).containsExactly(Role.DIRECTORY);
     }
 
-    /** A file in the place of a node's folder stops the command where it comes to that node. */
+    /** A folder in the place of a node's TLS key stops the command where it comes to that node. */
     @ParameterizedTest
     @ValueSource(strings = {"east-voice", "east-b", "east-directory"})
     void aNewCellHasItsFounderAfterAnIssueThatWasCutShort(String at) throws Exception {
@@ -160,7 +160,7 @@ class RestoreTest {
         layout.add("east-voice", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE));
         layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
         layout.add("east-directory", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
-        Path inTheWay = Files.createFile(dir.keys(at).folder());
+        Path inTheWay = Files.createDirectories(dir.keys(at).tlsKeyFile());
         assertThatIOException().isThrownBy(() -> ClusterDir.create(folder, ClusterFile.of(layout.nodes())));
 
         Files.delete(inTheWay);
