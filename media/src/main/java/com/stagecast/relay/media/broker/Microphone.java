@@ -38,6 +38,10 @@ final class Microphone {
     private boolean hasSource;
     private long source;
     private long base;
+
+    /** Whether {@link #highest} says how far the live source has counted, which a newcomer to it goes by. */
+    private boolean knowsCount;
+
     private long newestMediaUs;
     private long bytesSinceRoll;
     private double kbitPerS;
@@ -68,7 +72,11 @@ final class Microphone {
             }
             hasSource = true;
             source = connection.hello.source();
+            knowsCount = itsBase <= used;
             base = itsBase > used ? itsBase : numbering.baseAbove(used);
+        } else if (itsBase == 0 && !knowsCount) {
+            knowsCount = true;
+            base = numbering.baseAbove(Math.max(base, highest()));
         }
         base = Math.max(base, itsBase);
     }
@@ -100,6 +108,7 @@ final class Microphone {
 
     /** The live source's base, for frames under this grant. */
     long baseFor(long grant, boolean mayRaise) {
+        knowsCount &= numbering.carries(room);
         base = grant == 0 || !mayRaise ? base : numbering.clearOfEarlier(room, grant, source, base);
         return base;
     }
@@ -134,6 +143,7 @@ final class Microphone {
 
     void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
+        knowsCount = true;
         wasShed = false;
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
         numbering.onAdmitted(room, frame, source, base);

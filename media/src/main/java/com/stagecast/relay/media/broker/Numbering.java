@@ -65,7 +65,9 @@ final class Numbering {
     long clearOfEarlier(long room, long grant, long source, long base) {
         filing.settle(room);
         Bookmark last = bookmarks.of(room);
-        boolean isOwn = last.source() == source && last.base() <= base;
+        // The other broker's base for the same run may be a little higher. A whole step higher, the count has begun
+        // anew.
+        boolean isOwn = last.source() == source && last.base() <= base && base < last.base() + BASE_STEP;
         return last.grant() != grant || isOwn || base > last.sequence() + BASE_STEP / 2
                 ? base
                 : baseAbove(last.sequence());

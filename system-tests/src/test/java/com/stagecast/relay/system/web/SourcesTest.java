@@ -161,6 +161,24 @@ class SourcesTest {
         assertHeardWhole(register(server));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anEncoderThatRegistersAgainAfterBothBrokersRestartedInABreakIsHeard(int server) {
+        Studio.Encoder first = studio.new Encoder('A', 1, 1234, false);
+        first.countFrom(1000);
+        first.on = true;
+        studio.run(4000);
+        first.on = false;
+        for (Node broker : List.of(studio.broker(Lane.A), studio.broker(Lane.B))) {
+            studio.restart(List.of(broker));
+            studio.run(3000);
+        }
+        Studio.Encoder second = register(server);
+        second.countFrom(1000);
+
+        assertHeardWhole(second);
+    }
+
     @Test
     void anEncoderThatRegistersAgainJustBeforeItRestartsLosesNothing() {
         Studio.Encoder first = studio.new Encoder('A', 1, 1234);

@@ -80,6 +80,10 @@ final class Studio {
             edges.on(node).registerRtp(ssrc, token(), this);
         }
 
+        void countFrom(int newSequence) {
+            sequence = newSequence;
+        }
+
         void restart() {
             sequence = cluster.world().random().nextInt();
             timestamp = cluster.world().random().nextInt();

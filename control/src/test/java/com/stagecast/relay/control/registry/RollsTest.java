@@ -1,0 +1,86 @@
+package com.stagecast.relay.control.registry;
+
+import static com.stagecast.relay.protocol.listen.SpeakerState.ROLL_CALL_NS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A registry of one member, and two brokers whose roll calls the test makes. */
+class RollsTest {
+    private static final List<Node> NODES =
+            List.of(node(1, Role.REGISTRY, Lane.A), node(2, Role.BROKER, Lane.A), node(3, Role.BROKER, Lane.B));
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final NodeContext member = context(NODES.getFirst());
+    private final Registry registry = new Registry(member, state -> new SoloLog(member.env(), state));
+
+    @Test
+    void losesNobodyWhomOnlyACrowdedBrokerGoesOnNaming() {
+        ((SimProcess) member.env()).run(registry);
+        Mesh crowded = broker(NODES.get(1));
+        Mesh other = broker(NODES.get(2));
+        world.runFor(2 * SECOND);
+        long room = ok(new Write.CreateRoom("final")).id();
+
+        for (int roll = 0; roll < 60; roll++) {
+            call(crowded, room, 8, roll % 8 == 0);
+            call(other, room, 1, roll <= 32);
+            world.runFor(ROLL_CALL_NS);
+        }
+
+        assertThat(ok(new Read.ListEvents("final", 0, 100)).events())
+                .extracting(Event::type)
+                .containsExactly(Event.Type.ROOM_CREATED, Event.Type.SPEAKER_CONNECTED);
+    }
+
+    private static void call(Mesh broker, long room, int wait, boolean namesTheGuest) {
+        Census roll = new Census(broker.links(Role.REGISTRY), wait);
+        if (namesTheGuest) {
+            roll.speaker(room, "guest", false, 0, wait);
+        }
+        roll.finish();
+    }
+
+    private <A> A ok(Request<A> request) {
+        List<Answer<A>> answers = new ArrayList<>();
+        member.env().post(() -> registry.call("", request, answers::add));
+        world.runUntil(() -> !answers.isEmpty(), 5 * SECOND);
+        return ((Answer.Ok<A>) answers.getFirst()).value();
+    }
+
+    private Mesh broker(Node node) {
+        NodeContext context = context(node);
+        return ((SimProcess) context.env()).run(new Mesh(context, Role.BROKER));
+    }
+
+    private NodeContext context(Node node) {
+        Keyring keys = new Keyring(Provision.of(clusterKey, node));
+        return new NodeContext(world.spawn(node.addressOf(node.roles().getFirst())), node, keys, NODES, (_, _) -> null);
+    }
+
+    private static Node node(int number, Role role, Lane lane) {
+        return new Node(
+                "node-" + number, List.of(role), "", lane, false, "", "m" + number, Address.ipv4(number, 7000), 10, 0);
+    }
+}
