@@ -30,3 +30,19 @@ In three more pairs, with f71ba787, a voice server's costs were lost in the host
 and 439 to 620 us a first join against 446 to 589 (`bench joins`, the third of three steps at 1,250 a second).
 
 **Tests.** `GivenUpJoinTest`, `WhepReplacementTest`, `SocketReplacementTest`, and `DirectoryTest` for the state.
+
+## The rejoin's cost
+
+**Cause.** The second entry was the smaller part. A bid puts every rejoin through code that was written for the rare seat with several claims: streams to list the claimants, five times a rejoin, and a sorted map of the contested seats.
+On a starved machine a commit then took longer than a join's 3 s, so that the work went into joins which were refused and made again. That is our reading of the 46 s, which five busy cores repeated, with a stall of 3.8 s.
+
+**Fix.** Claims are gone through by index, the map is a hash map that only contested seats touch, and the release of a seat that was already taken changes nothing. The log and its meaning are as they were.
+
+| Applying 200,000 rejoins on one thread, on a busy machine, three rounds | CPU | Allocated |
+|---|---|---|
+| Before | 3.6 to 4.1 s | 1,858 MB |
+| After | 1.0 to 1.3 s | 265 MB |
+
+In one pair of runs of `bench directory` on crowded cores, the leader's thread took 16.5 s of CPU for the rejoins against 0.2.0's 18.7, and a follower's 5 to 6 against 10 to 12. Wall times there ranged from 11 to 40 s, and 0.2.0's from 19 to 58, so they show nothing.
+
+**Considered.** Settling a join at once where nobody holds the seat would let a refused one bar a listener who is between seats, and the old seats of a stampede are still held.
