@@ -88,10 +88,15 @@ final class Proposer {
         }
         return switch (call.write()) {
             case Write.RemoveNode(String name) when log.fellows().lacks(name) -> new Command.Dismiss(call);
-            case Write.RemoveParticipant(String name, String participant)
-            when catalog.room(name) instanceof Room room ->
-                new Command.Sealed(
-                        call, new RemovedParticipant(room.id(), participant, call.atMs()).sealUnder(context.coreKey()));
+            case Write.RemoveParticipant(String name, String participant) -> {
+                Room room = catalog.room(name);
+                yield room == null
+                        ? call
+                        : new Command.Sealed(
+                                call,
+                                new RemovedParticipant(room.id(), participant, call.atMs())
+                                        .sealUnder(context.coreKey()));
+            }
             default -> command;
         };
     }

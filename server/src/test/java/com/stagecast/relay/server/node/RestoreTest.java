@@ -28,6 +28,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -135,6 +136,16 @@ class RestoreTest {
 
         issueWithCellOf("next");
         assertThat(dir.keys("next").newcomerIn()).containsExactly(Role.DIRECTORY);
+    }
+
+    /** No other command was run in the folder, so the keys are issued just as if the old nodes were being replaced. */
+    @Test
+    @KnownIssue("a new cell's founder")
+    void aCellThatOnlyTheRegistryKnowsToHaveBeenRemovedIsFoundedAgain() throws Exception {
+        issueWithCellOf("old");
+        issueWithCellOf("new");
+
+        assertThat(dir.keys("new").newcomerIn()).as("a new cell's founder").isEmpty();
     }
 
     @Test
