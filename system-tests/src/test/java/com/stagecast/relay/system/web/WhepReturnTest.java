@@ -133,6 +133,15 @@ class WhepReturnTest {
 
     private static void assertHeardWhole(Show show) {
         List<Packet> played = show.played();
+        for (Node node : List.of(show.owner, show.standby)) {
+            assertThat(show.cluster
+                            .node(node.name())
+                            .process()
+                            .counters()
+                            .dropped("malformed")
+                            .value())
+                    .isZero();
+        }
         assertThat(show.gapMs()).isLessThan(100);
         assertThat(played.getLast().timestamp() - played.getFirst().timestamp()).isEqualTo(960 * (played.size() - 1));
         show.assertSafe();
