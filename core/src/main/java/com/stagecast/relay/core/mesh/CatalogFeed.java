@@ -111,7 +111,7 @@ public final class CatalogFeed {
         currency = new Currency(env, role, catalog, links);
         capacities = new Capacities(context, role, catalog, links);
         keptRemovals = new KeptRemovals(catalog, links);
-        urgentRemovals = new UrgentRemovals(role, catalog, links);
+        urgentRemovals = new UrgentRemovals(role, links);
     }
 
     Catalog catalog() {
@@ -210,7 +210,7 @@ public final class CatalogFeed {
                 sendEntries(link, pushedVersion);
             } else {
                 // It may still hear us. It could subscribe to no new room, so it is only told that it is behind.
-                link.send(out.clear().choice(Topic.CATALOG).choice(Kind.NEWEST).varint(catalog.version()));
+                tellVersion(link);
             }
         }
         pushedVersion = catalog.version();
@@ -268,8 +268,8 @@ public final class CatalogFeed {
                 }
             }
             case URGENT_REMOVALS -> {
-                while (in.remaining() > 0 && Topology.follows(role, link.role())) {
-                    onUrgent(in.varint(), Entry.read(in));
+                if (Topology.isInCell(role) && Topology.follows(role, link.role())) {
+                    onUrgent(link, in);
                 }
             }
             case PAGE -> {
@@ -280,12 +280,26 @@ public final class CatalogFeed {
         }
     }
 
-    private void onUrgent(long version, Entry entry) {
-        if (Topology.isInCell(role) && entry instanceof RemovedParticipant removed && catalog.lacks(removed)) {
-            keptRemovals.keep(removed);
-            urgentRemovals.add(removed, version, env.nowNs());
-            changed(removed);
+    private void onUrgent(Link source, Reader in) {
+        long newest = 0;
+        while (in.remaining() > 0) {
+            long version = in.varint();
+            newest = Math.max(newest, version);
+            if (Entry.read(in) instanceof RemovedParticipant removed
+                    && version > catalog.version()
+                    && catalog.lacks(removed)) {
+                keptRemovals.keep(removed);
+                urgentRemovals.add(removed, version, env.nowNs());
+                changed(removed);
+            }
         }
+        if (newest <= catalog.version()) {
+            tellVersion(source); // which ends the repeats
+        }
+    }
+
+    private void tellVersion(Link link) {
+        link.send(out.clear().choice(Topic.CATALOG).choice(Kind.NEWEST).varint(catalog.version()));
     }
 
     private boolean takesSealed(Link link) {

@@ -1,6 +1,5 @@
 package com.stagecast.relay.core.mesh;
 
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -13,21 +12,20 @@ import java.util.Deque;
 import java.util.Iterator;
 
 /**
- * Takes removals of participants wherever audio still goes. A follower that is no longer heard can fetch no entries, and
- * yet is fed until its subscriptions lapse. So it is sent the removals by themselves, again and again, and so are its own
- * followers.
+ * Takes removals of participants wherever audio still goes. A follower may have lost an entry, or no longer be heard
+ * and so fetch none, and yet be fed. So it is sent the removals by themselves, as often as frames, until it says that its
+ * catalog has them.
  */
 final class UrgentRemovals {
     /** Longer than any subscription outlasts its subscriber's last word. */
     private static final long FED_FOR_NS = 5 * Timing.SECOND;
 
     private static final long NEWS_EVERY_NS = 10 * Timing.MS;
-    private static final long AGAIN_NS = 100 * Timing.MS;
+    private static final long AGAIN_NS = 20 * Timing.MS;
     private static final int DATAGRAMS_PER_ROUND = 16;
     private static final int MAX_RECENT = 4096;
 
     private final Role role;
-    private final Catalog catalog;
     private final Collection<Link> links;
     private final Deque<Recent> recent = new ArrayDeque<>(); // newest first
     private final Writer out = new Writer();
@@ -37,9 +35,8 @@ final class UrgentRemovals {
     /** The catalog has had it from this version on, or will by then. */
     private record Recent(RemovedParticipant removed, long version, long untilNs) {}
 
-    UrgentRemovals(Role role, Catalog catalog, Collection<Link> links) {
+    UrgentRemovals(Role role, Collection<Link> links) {
         this.role = role;
-        this.catalog = catalog;
         this.links = links;
     }
 
@@ -65,7 +62,7 @@ final class UrgentRemovals {
             hasNews = false;
             links.stream()
                     .filter(link -> link.role() != Role.BROKER && Topology.follows(link.role(), role))
-                    .filter(link -> link.silentNs() < FED_FOR_NS)
+                    .filter(link -> link.silentNs() < FED_FOR_NS && !link.hasNoCatalog())
                     .forEach(this::send);
         }
         return dueNs();
@@ -75,9 +72,8 @@ final class UrgentRemovals {
         return sentNs + (hasNews ? NEWS_EVERY_NS : AGAIN_NS);
     }
 
-    /** One that is heard fetches whatever this catalog has. */
     private void send(Link to) {
-        long has = to.isUp() ? catalog.version() : to.catalogVersion();
+        long has = to.catalogVersion();
         Iterator<Recent> lacked =
                 recent.stream().filter(each -> each.version() > has).iterator();
         for (int left = DATAGRAMS_PER_ROUND; left > 0 && lacked.hasNext(); left--) {

@@ -100,6 +100,34 @@ class EndingTest {
         assertThat(stage.heardBy("cell-1")).hasSize(heard);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalThatIsLostOnTheWayComesAgainWithTheNextFrames(boolean turnsMute) {
+        long burstUntilNs = stage.world.nowNs() + 30 * MS;
+        stage.harm((from, to, _) -> {
+            boolean inBurst = stage.world.nowNs() < burstUntilNs && from.contains("bridge") && to.contains("voice");
+            return inBurst || (turnsMute && from.startsWith("cell-1-voice") && to.contains("bridge")) ? Harm.LOST : 0;
+        });
+
+        stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cell-1"));
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.heardBy("cell-1").getLast().atNs() - burstUntilNs).isLessThan(25 * MS);
+    }
+
+    @Test
+    void theEndOfARoomHoldsInACellThatIsStillFedButNoLongerHeard() {
+        stage.harm((from, to, _) -> from.startsWith("cell-1-") && to.matches("registry.*|broker.*") ? Harm.LOST : 0);
+        stage.world.runFor(SECOND);
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(100 * MS);
+
+        stage.cluster.ok(new Write.EndRoom(ROOM));
+
+        int heard = stage.heardBy("cell-1").size();
+        stage.world.runFor(2 * SECOND);
+        assertThat(stage.heardBy("cell-1")).hasSize(heard);
+    }
+
     @Test
     void reopensANameWhileALanesOnlyVoterIsDown() {
         Stage lone = new Stage(Scale.of(1, 1, 100), 1, RoomInfo.Handoff.BARRIER);
