@@ -14,6 +14,8 @@ the wait as it proposes it, and once it is committed they count from then.
 
 **Still open.** The room is silent from the deadline, 0.4 s after the promise, until there is a leader. That passes 500 ms if an election takes over about 0.85 s, or the registry
 loses its majority. A broker that has promised cannot tell whether the other lane has started the successor, and only the log can say.
+Another protocol would only move that moment. The lanes must agree on the switch, so there is a time at which one has promised and does not know what the other was told. If the other lane and the registry both fall silent then,
+it can play neither speaker. A later first deadline would cover a longer election, but makes every hand-off that much slower than the promised 500 ms.
 
 **Cost.** One more message to each broker for each hand-off.
 

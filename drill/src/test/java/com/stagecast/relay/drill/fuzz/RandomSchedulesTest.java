@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quick part of {@code stagecast drill fuzz}. {@code stagecast drill random --seed N} prints a seed's scenario. */
 class RandomSchedulesTest {
@@ -28,6 +29,27 @@ class RandomSchedulesTest {
     @MethodSource("seeds")
     void nothingWrongIsPlayedOrLostWhenFaultsPileUp(long seed) {
         assertHeld(SeedRun.run(scenario(seed, true)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void handOffsBesideFaultsAreSilentForUnder500Ms(long seed) {
+        SeedRun run =
+                SeedRun.run(Scenario.parse(RandomScenario.usual(seed, false).toToml(true)));
+
+        assertHeld(run);
+        assertThat(run.values().get(Key.HANDOFF_GAP_MS)).isBetween(20.0, 500.0);
+    }
+
+    @Test
+    void handOffsLeaveASeedsFaultsAsTheyAre() {
+        for (long seed = 1; seed <= 50; seed++) {
+            assertThat(Scenario.parse(RandomLosses.toToml(seed, true)).faults())
+                    .isEqualTo(Scenario.parse(RandomLosses.toToml(seed)).faults());
+            assertThat(Scenario.parse(RandomScenario.usual(seed, false).toToml(true))
+                            .faults())
+                    .isEqualTo(scenario(seed, false).faults());
+        }
     }
 
     @Test

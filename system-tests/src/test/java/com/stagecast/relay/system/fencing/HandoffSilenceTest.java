@@ -151,6 +151,30 @@ class HandoffSilenceTest {
         }
     }
 
+    /** The holder's last words cannot reach it in time, and the failover's own silence comes on top of that. */
+    @Test
+    @KnownIssue("a far listener's server fails")
+    void staysUnder500MsWhenAFarListenersServerFailsAsTheFloorChangesHands() {
+        for (long atNs = 340 * MS; atNs <= 460 * MS; atNs += 20 * MS) {
+            for (String server : List.of("cell-1-voice-1", "cell-1-voice-2")) {
+                Stage stage = new Stage(2, 1);
+                Harm distance = (from, to, _) -> from.equals("abroad") || to.equals("abroad") ? 100 * MS : 0;
+                stage.harm(distance);
+                stage.listen("abroad", "cell-1");
+                stage.world.runFor(4 * SECOND);
+                stage.begin(new Write.GrantFloor(ROOM, "bob"));
+                stage.world.runFor(atNs);
+                stage.harm((from, to, bytes) ->
+                        from.equals(server) && to.equals("abroad") ? Harm.LOST : distance.delayNs(from, to, bytes));
+                stage.world.runFor(2 * SECOND);
+
+                assertThat(stage.longestGapNs("abroad"))
+                        .as("a far listener's server fails")
+                        .isLessThan(500 * MS);
+            }
+        }
+    }
+
     /** The restarted broker counts 420 ms from its start, which the first successor fills. */
     @ParameterizedTest
     @ValueSource(ints = {100, 200, 330, 400})

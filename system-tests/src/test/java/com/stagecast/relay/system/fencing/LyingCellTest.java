@@ -33,6 +33,25 @@ class LyingCellTest {
         handOffBesideALiar(3);
     }
 
+    /** A liar can show the registry this, and the broker what the next test does, at once. */
+    @Test
+    void aHandOffAmongThreeCellsOutlivesOneOfThemAndABroker() {
+        Stage stage = new Stage(3, 1);
+        stage.isolate("cell-2", "broker-a1");
+
+        assertThat(stage.grant("bob")).isLessThan(3 * SECOND);
+    }
+
+    @Test
+    void audioAmongThreeCellsOutlivesOneOfThemAndTheRegistry() {
+        Stage stage = new Stage(3, 1);
+        stage.isolate("cell-1", "cell-2", "broker-a1", "ann");
+        stage.killRegistry();
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-2")).isLessThan(100 * MS);
+    }
+
     private static void handOffBesideALiar(int cells) {
         Stage stage = new Stage(cells, 1);
         Stream<String> bareMajority = IntStream.rangeClosed(0, cells / 2).mapToObj(Layout::cellName);
