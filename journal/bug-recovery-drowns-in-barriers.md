@@ -6,8 +6,10 @@
 
 **Cause.** A recovery fences every room. The leader ran every barrier in each turn, and each asked both brokers again and again, so it never got to hear the cells or to serve the catalog that they waited for.
 
-**Fix.** It runs the oldest 4,096 barriers, and the rest wait their turn. The slots' fences are the oldest, and once they have passed a room's needs no question.
+**Fix.** Of the fences that cut a room at once it runs the oldest 4,096, and the rest wait their turn. Once the slots' fences have passed, a room's needs no question.
 
-**Cost.** Beyond 4,096 open fences, a new hand-off waits for older ones.
+**Tried.** Limiting fences of every kind. A notice that is overtaken passes only with the later fence, so 4,096 of them stopped every hand-off for good, as a second model-run test showed. A notice can wait for a slot's later fence in the same way.
 
-**Test.** `RecoveryTest.passesTheFencesOfManyRoomsWithoutAskingAboutEach`.
+**Cost.** Beyond 4,096 such fences, a revocation waits for older ones.
+
+**Test.** `RecoveryTest.passesTheFencesOfManyRoomsWithoutAskingAboutEach`, `passesMoreOvertakenNoticesThanItRunsAtOnce`.

@@ -35,8 +35,8 @@ final class Barrier {
     private static final long REST_NS_PER_FENCE = 40_000;
 
     /**
-     * The oldest fences go first, and the rest wait their turn. A recovery fences every room at once, and to ask about them all
-     * would leave no time to hear the answers.
+     * Of the fences that cut a room at once, the oldest go first and the rest wait their turn. A recovery fences every room, and
+     * to ask about them all would leave no time to hear the answers.
      */
     static final int MAX_RUNS = 4096;
 
@@ -157,8 +157,7 @@ final class Barrier {
     long onTick(long now, boolean leading, Runnable afterErrands) {
         if (now >= checkAtNs) {
             checkAtNs = NEVER;
-            List<Fence> fences =
-                    leading ? state.fences().all().stream().limit(MAX_RUNS).toList() : List.of();
+            List<Fence> fences = leading ? fencesToRun() : List.of();
             int open = fences.size() + errands.size();
             restUntilNs = now + REST_NS_PER_FENCE * Math.max(0, open - 1);
             runs.keySet().removeIf(version -> state.fences().at(version) == null);
@@ -173,6 +172,22 @@ final class Barrier {
             }
         }
         return checkAtNs;
+    }
+
+    /** A fence that may be waiting for a later one, as a notice does for a slot's, must not take that one's turn. */
+    private List<Fence> fencesToRun() {
+        List<Fence> fences = new ArrayList<>();
+        int turnsLeft = MAX_RUNS;
+        for (Fence fence : state.fences().all()) {
+            Room room = catalog.room(fence.roomId());
+            boolean queues = fence.isOfRoom()
+                    && (room == null || !room.notice().isGiven())
+                    && !state.fences().isOvertaken(fence);
+            if (!queues || turnsLeft-- > 0) {
+                fences.add(fence);
+            }
+        }
+        return fences;
     }
 
     private boolean ends(Errand errand, Map<Lane, Blocked> byLane, long now) {

@@ -28,6 +28,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,33 @@ class RecoveryTest {
         world.runFor(SECOND);
 
         state.onRecovered(member.env().wallMs());
+        reportUntilNoFenceIsLeft();
+
+        assertThat(state.fences().all()).isEmpty();
+        assertThat(queries).isBetween(1000, 3 * rooms);
+    }
+
+    @Test
+    void passesMoreOvertakenNoticesThanItRunsAtOnce() {
+        applyInEachRoom(Write.CreateRoom::new);
+        applyInEachRoom(room -> new Write.GrantFloor(room, "ann"));
+        applyInEachRoom(room -> new Write.GrantFloor(room, "bob"));
+        applyInEachRoom(Write.RevokeFloor::new);
+        assertThat(state.fences().all()).hasSizeGreaterThan(2 * Barrier.MAX_RUNS);
+
+        reportUntilNoFenceIsLeft();
+
+        assertThat(state.fences().all().size()).isZero();
+    }
+
+    private void applyInEachRoom(Function<String, Write<?>> write) {
+        state.apply(Command.toLogEntry(IntStream.rangeClosed(0, Barrier.MAX_RUNS)
+                .mapToObj(n -> Command.forLog(
+                        new Command.Call(n, new UUID(n, world.random().nextLong()), 0, write.apply("room-" + n))))
+                .toList()));
+    }
+
+    private void reportUntilNoFenceIsLeft() {
         for (int turn = 0; turn < 100 && !state.fences().all().isEmpty(); turn++) {
             east.links(Role.REGISTRY)
                     .getFirst()
@@ -99,9 +127,6 @@ class RecoveryTest {
                             .write(new Writer()));
             world.runFor(100 * MS);
         }
-
-        assertThat(state.fences().all()).isEmpty();
-        assertThat(queries).isBetween(1000, 3 * rooms);
     }
 
     private void write(Write<?> write) {
