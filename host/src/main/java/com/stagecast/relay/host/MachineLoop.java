@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -58,7 +59,8 @@ public final class MachineLoop extends Loop implements Env {
     private Port[] extras = {};
     private Port[] fanningOut = {};
     private long gatherUntilNs;
-    private long behindSinceNs;
+    private boolean behind;
+    private int atHand;
 
     private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
             throws IOException {
@@ -121,6 +123,11 @@ public final class MachineLoop extends Loop implements Env {
                 LOG.warn("on a busy core, other threads may hold up audio: set LimitNICE=-15, or grant CAP_SYS_NICE");
             }
         });
+    }
+
+    /** Makes {@link #behindNs} known. */
+    public void stampArrivals() {
+        main.socket().stampArrivals();
     }
 
     /** Where the socket is bound. */
@@ -217,13 +224,13 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public long behindNs() {
-        return behindSinceNs == 0 ? 0 : nowNs() - behindSinceNs;
+        long arrivedNs = behind ? inbox.arrivedWallNs(atHand) : 0;
+        return arrivedNs == 0 ? 0 : wallMs() * Timing.MS - arrivedNs;
     }
 
     @Override
     protected long turn() {
-        boolean readAll = receive(main);
-        behindSinceNs = readAll ? 0 : behindSinceNs == 0 ? nowNs() : behindSinceNs;
+        behind = !receive(main);
         for (Port port : fanningOut) {
             receive(port);
         }
@@ -270,6 +277,7 @@ public final class MachineLoop extends Loop implements Env {
             received.add(count);
             for (int i = 0; i < count; i++) {
                 Machine machine = port.machine();
+                atHand = i;
                 int length = inbox.read(i, datagram);
                 if (length < 0) {
                     oversize.increment();

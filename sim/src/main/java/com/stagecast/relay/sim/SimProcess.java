@@ -43,7 +43,8 @@ public final class SimProcess implements Env {
     private long datagramCostNs;
     private Counter dearWork = new Counters().get("none");
     private long dearWorkNs;
-    private long behindSinceNs;
+    private long arrivedNs;
+    private boolean behind;
     private double load;
     private boolean awaitsCore;
     private boolean paused;
@@ -196,7 +197,7 @@ public final class SimProcess implements Env {
 
     @Override
     public long behindNs() {
-        return behindSinceNs == 0 ? 0 : nowNs() - behindSinceNs;
+        return behind ? world.nowNs() + core.aheadNs() - arrivedNs : 0;
     }
 
     @Override
@@ -207,7 +208,9 @@ public final class SimProcess implements Env {
     void receive(Address from, byte[] datagram) {
         Machine receiver = machine;
         if (receiver != null && backlog.size() < SOCKET_BUFFER_DATAGRAMS) {
+            long cameNs = world.nowNs();
             enter(() -> {
+                arrivedNs = cameNs;
                 core.spend(datagramCostNs);
                 long before = dearWork.value();
                 receiver.onDatagram(from, new Reader(datagram.clone()));
@@ -242,7 +245,7 @@ public final class SimProcess implements Env {
         awaitsCore = false;
         if (!paused && !dead) {
             runBacklog(INPUTS_PER_TURN);
-            behindSinceNs = backlog.isEmpty() ? 0 : behindSinceNs == 0 ? nowNs() : behindSinceNs;
+            behind = !backlog.isEmpty();
             tick();
             if (!backlog.isEmpty()) {
                 awaitCore();

@@ -10,19 +10,26 @@ import com.stagecast.relay.protocol.wire.Timing;
 /**
  * Chooses whose datagrams a broker that cannot keep up leaves unopened. Otherwise its socket would choose, and drop the
  * largest room's frames and its own leases with the rest. Speakers without the floor go first, and then
- * ever larger rooms for as long as it stays behind.
+ * ever larger rooms as the wait grows.
  */
 final class Triage {
-    /** The longest burst that is simply worked off. At twice what a thread can do, its socket fills soon after. */
-    private static final long PATIENCE_NS = 40 * Timing.MS;
+    /** These waits are short, since a socket holds only 150 ms of what a busy broker reads. */
+    private static final long WITHOUT_FLOOR_NS = 50 * Timing.MS;
 
-    private static final long FOR_EACH_DOUBLING_NS = 10 * Timing.MS;
+    private static final long WITH_FLOOR_NS = 80 * Timing.MS;
+    private static final long FOR_EACH_DOUBLING_NS = 4 * Timing.MS;
+
+    /** Dropping audio would save little while this many others are dropped for each frame. */
+    private static final int DROPS_FOR_A_FRAME = 4;
+
+    private static final int MOST_DROPS_KEPT = 1024;
 
     private final Env env;
     private final Catalog catalog;
     private final Airtime airtime;
     private final Publisher rooms;
     private final Counter shed;
+    private int dropsWithoutFloor;
 
     Triage(Env env, Catalog catalog, Airtime airtime, Publisher rooms) {
         this.env = env;
@@ -34,8 +41,16 @@ final class Triage {
 
     /** Whether to drop a datagram from this speaker. */
     boolean sheds(Microphone from) {
-        long overdueNs = env.behindNs() - PATIENCE_NS;
-        if (overdueNs <= 0 || (hasOrGetsTheFloor(from) && isSpared(from.room, overdueNs))) {
+        long waitedNs = env.behindNs();
+        if (waitedNs <= WITHOUT_FLOOR_NS) {
+            return false;
+        }
+        if (!hasOrGetsTheFloor(from)) {
+            dropsWithoutFloor = Math.min(dropsWithoutFloor + 1, MOST_DROPS_KEPT);
+        } else if (isSpared(from.room, waitedNs)) {
+            return false;
+        } else if (dropsWithoutFloor >= DROPS_FOR_A_FRAME) {
+            dropsWithoutFloor -= DROPS_FOR_A_FRAME;
             return false;
         }
         shed.increment();
@@ -47,8 +62,8 @@ final class Triage {
         return room != null && airtime.concerns(room, microphone.speaker);
     }
 
-    private boolean isSpared(long room, long overdueNs) {
+    private boolean isSpared(long room, long waitedNs) {
         int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rooms.listeners(room));
-        return room == rooms.largestRoom() || overdueNs <= doublings * FOR_EACH_DOUBLING_NS;
+        return room == rooms.largestRoom() || waitedNs <= WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
     }
 }

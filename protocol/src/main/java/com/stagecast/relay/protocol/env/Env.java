@@ -62,7 +62,7 @@ public interface Env {
         return 0;
     }
 
-    /** For how long each turn has left datagrams in this machine's socket unread, or 0 if the last one read them all. */
+    /** How long the datagram at hand waited in the socket, if the last turn left some unread and the host can tell. Else 0. */
     default long behindNs() {
         return 0;
     }

@@ -140,9 +140,11 @@ public final class RunningNode implements AutoCloseable {
                 loop.putFirst();
             }
             switch (role) {
-                case BROKER ->
+                case BROKER -> {
+                    loop.stampArrivals();
                     watchDrain(
                             role, loop, run(role, loop, Broker::new).machine().mesh());
+                }
                 case BRIDGE -> run(role, loop, Bridge::new);
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));

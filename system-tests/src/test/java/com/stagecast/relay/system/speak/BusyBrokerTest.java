@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -56,6 +57,24 @@ class BusyBrokerTest {
         for (int i = 0; i < SMALL_ROOMS; i++) {
             assertThat(heardInSmallRooms[i] - before[i]).isGreaterThanOrEqualTo(49);
         }
+    }
+
+    @Test
+    void noRoomIsShedFromABacklogThatIsMostlyIdleSpeakers() {
+        stage.listen("fan", Stage.ROOM, _ -> {});
+        openSmallRoom(0);
+        seatGuests(1500);
+        List<SimProcess> brokers =
+                stage.cluster.nodes(Role.BROKER).stream().map(SimNode::process).toList();
+        brokers.forEach(broker -> broker.setDatagramCostNs(5_000));
+        int before = heardInSmallRooms[0];
+
+        brokers.forEach(SimProcess::pause);
+        stage.run(300 * MS);
+        brokers.forEach(SimProcess::resume);
+        stage.run(700 * MS);
+
+        assertThat(heardInSmallRooms[0] - before).isGreaterThanOrEqualTo(49);
     }
 
     @Test
