@@ -9,7 +9,7 @@
 | `JamTest`, bundles shrink | The load is lowered when the limit is lifted | The old test was wrong: its servers reported the same load at any bundle, and three frames would not have fitted |
 | `LocatorTest`, half the doors dead | 150 ms became 380 | The system is slower, on purpose. 150 ms takes several questions at once, which `doorsThatLagGetNoStormOfQuestions` forbids. Not restored |
 | The judge's "never heard" | Time in the listener's own bursts of loss is excused | As for every other gap. A client that stopped asking would be excused too, so `LocatorTest` bounds the time to outlast a burst. Not restored |
-| `NearCapacityTest`, pings to a silent server | One listener became a hundred, with at most one ping each | As strict. It passes 30 throws of 30 |
+| `NearCapacityTest`, pings to a silent server | One listener became a hundred, with at most one ping each once the standbys play | It passes 30 throws of 30. In the 100 ms before that it counts listeners, not pings: a routine ping that falls due then is repeated up to twice. Not restored |
 
 Other throws of the dice also showed that `JamTest.aCrowdThatRejoins…` missed one time in ten, for three reasons. All 60 throws pass now.
 

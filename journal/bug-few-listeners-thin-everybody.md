@@ -18,7 +18,9 @@ are thinned and the door stays open. A volunteer is the first to be replaced. A 
 
 **That fix caused a bug.** Where over a third of the audience were browsers, a network that was really full no longer thinned them or refused newcomers. Now browsers give evidence of their own.
 While the panel reports a queue, each WebSocket is pinged once a second, and counts as waiting if it has stalled or its pong takes over 300 ms. One that never answers pings counts only if it stalls.
-A WHEP player counts if its last report shows such a round trip, or a tenth lost.
+A WHEP player counts if its last report shows such a round trip, or a tenth lost. With fewer than 16 native listeners there is no panel to bear out, and that is still open.
+
+On real processes, beside the twenty on their bad link, WebSockets whose pongs came after 400 ms were thinned and newcomers refused. At 100 ms, or with no pongs, they kept every frame.
 
 **Cost.** Those pings, while the network is full. A queue that the native listeners
 agree on still makes everybody's bundles six frames long, which is 100 ms. A server whose whole audience is behind one link still sheds, until a listener from elsewhere is on the panel.

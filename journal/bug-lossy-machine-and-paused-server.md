@@ -15,4 +15,4 @@
 
 **Cost.** A spare is sometimes asked to play a round trip sooner. Not measured.
 
-**Test.** That schedule, unchanged, in `FailoverScenariosTest.aRandomScheduleMeetsItsLimits`.
+**Test.** That schedule, unchanged, in `FailoverScenariosTest.aRandomScheduleMeetsItsLimits`. `KnownGapsTest.aFarPhone…` places such a run of losses, and is expected to fail.

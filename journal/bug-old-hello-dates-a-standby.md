@@ -10,6 +10,8 @@
 
 Schedule 947 then showed two more faults. A spare that had answered was dropped in favour of a mute standby, and a new standby was dropped for the spare before it could answer. The spare is now kept until the standby answers a ping.
 
+Schedule 50011 showed a last one. If the address changed during the handshake, the welcome kept going to the old one for 1.5 s. Such a standby is now dialled afresh (`SpareTest.aStandbyWhoseWelcome…`).
+
 **Tried.** Keeping the spare without pinging the standby afresh: an outage of the listener's own link then counted against the standby.
 
 **Cost.** One more hello and ping for each round trip, while a standby is needed and has not answered.

@@ -12,4 +12,4 @@ A throw while a role acts on a change of the catalog ends the node too, as one i
 
 **Cost.** None measured. A bug in that path now restarts every node that it is reached in. A role that throws anywhere else still carries on, perhaps half updated: clients reach that code, so ending it would let one datagram stop every node.
 
-**Test.** `MachineLoopTest`, `RunningNodeTest.failsWhenTheThreadOfARoleEnds` and `.failsWhenARoleHasActedOnOnlyHalfOfAChangeOfTheCatalog`, `HostileSpeakerTest.aBugThatOneFrameReachesCostsTheRestOfItsDatagramNothing`.
+**Test.** `MachineLoopTest`, `RunningNodeTest.failsWhenTheThreadOfARoleEnds` and `.failsWhenARoleHasActedOnOnlyHalfOfAChangeOfTheCatalog`, `HostileSpeakerTest.aBugThatOneFrameReachesCostsTheRestOfItsDatagramNothing`. `HalfUpdatedRoleTest` shows what is left, and is expected to fail.

@@ -154,8 +154,13 @@ final class Lines {
         return onPanel && server != null && Math.abs(strainMs(server) - reportedMs) >= NEWS_MS + reportedMs / 8;
     }
 
-    /** One server has seen us at a new address, so the other must be shown it too. */
+    /** One server has seen us at a new address, so the other must be shown it too. A handshake cannot follow. */
     void onNewAddress(Line challenger) {
+        Line dialled = backups.newest();
+        if (challenger == server && dialled != null && dialled.keys() == null) {
+            Line.hangUp(dialled);
+            drop(dialled);
+        }
         Line other = challenger == server ? standby() : server;
         if (other != null) {
             other.pingSoon();

@@ -28,6 +28,21 @@ class KnownGapsTest {
                 .isEmpty();
     }
 
+    @Test
+    @KnownIssue("the gap")
+    void aFarPhoneThatLosesItsServerAndItsStandbyLosesUnder500MsThoughTheSpareIsLossy() {
+        Show show = new Show(1, 3, 1);
+        Phone phone = show.seat(1, 200).getFirst();
+        show.kill(show.cluster.node(phone.machine.standby()));
+        show.kill(show.serverOf(phone));
+        int[] answers = {0};
+        show.loses = (_, to, _) -> to.equals(phone.process.address()) && answers[0]++ < 16;
+
+        show.run(3000);
+
+        assertThat(phone.gapMs()).as("the gap").isLessThanOrEqualTo(500);
+    }
+
     private static String read(String name) throws IOException {
         return Files.readString(Path.of("../scenarios/failover", name + ".toml"));
     }

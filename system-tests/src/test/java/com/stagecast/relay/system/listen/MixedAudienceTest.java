@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.edge.socket.SimSockets;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,18 +20,25 @@ class MixedAudienceTest {
 
     @Test
     void browsersThatShareTheQueueAreThinnedTooAndNewcomersWait() {
-        assertThat(shareHeardAt(400)).isLessThan(0.5);
+        assertThat(shareHeardAt(400, 30)).isLessThan(0.5);
         assertThat(newcomerHears()).isFalse();
     }
 
     @Test
     void browsersThatAreOnlyFarAwayKeepEveryFrame() {
-        assertThat(shareHeardAt(200)).isGreaterThan(0.95);
+        assertThat(shareHeardAt(200, 30)).isGreaterThan(0.95);
         assertThat(newcomerHears()).isTrue();
     }
 
-    private double shareHeardAt(long browsersRoundTripMs) {
-        List<Phone> phones = show.seat(30, 20);
+    @Test
+    @KnownIssue("whether a newcomer is let in")
+    void newcomersWaitEvenIfOnlyAFewPhonesCanReport() {
+        shareHeardAt(400, 10);
+        assertThat(newcomerHears()).as("whether a newcomer is let in").isFalse();
+    }
+
+    private double shareHeardAt(long browsersRoundTripMs, int phoneCount) {
+        List<Phone> phones = show.seat(phoneCount, 20);
         SimSockets sockets = new SimSockets(show.cluster);
         String server = phones.getFirst().machine.seating().server();
         List<SimSockets.Line> browsers = new ArrayList<>();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,22 @@ class SpareTest {
         show.run(500);
 
         assertThat(phone.receivedAudio).isBetween(1L, 20L);
+    }
+
+    @Test
+    void aStandbyWhoseWelcomeWentToAnOldAddressIsDialledAfresh() {
+        Show show = new Show(1, 2, 1);
+        Phone phone = show.phone(show.token("ann"), ListenerOptions.DEFAULT, 90);
+        show.world.runUntil(() -> show.count("standbys") == 1, 3 * Timing.SECOND);
+        phone.rebind();
+        show.run(1000);
+        phone.startCounting();
+        assertThat(phone.machine.standby()).isNotNull();
+
+        show.kill(show.serverOf(phone));
+        show.run(2000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
     }
 
     /** The server dies at each point of the listener's cycle of hellos. */
