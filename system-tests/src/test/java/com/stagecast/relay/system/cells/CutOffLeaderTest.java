@@ -18,6 +18,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -197,6 +198,30 @@ class CutOffLeaderTest {
 
     private List<Node> voiceServers() {
         return show.nodes(Role.VOICE, ONE);
+    }
+
+    @Test
+    @KnownIssue("hand-overs for one cell's sake")
+    void oneCellThatShunsWhoeverLeadsDoesNotKeepMovingTheRegistrysLead() {
+        start(1);
+        List<Address> cell = show.cluster.nodes(Role.DIRECTORY).stream()
+                .filter(member -> member.node().cell().equals(ONE))
+                .map(member -> member.node().addressOf(Role.DIRECTORY))
+                .toList();
+        int changes = 0;
+        for (int round = 0; round < 4; round++) {
+            Node before = leader(Role.REGISTRY);
+            Address shunned = before.addressOf(Role.REGISTRY);
+            show.cluster.world().setNetwork((from, to, _, arriveAfterNs) -> {
+                if (!to.equals(shunned) || !cell.contains(from)) {
+                    arriveAfterNs.accept(MS / 10);
+                }
+            });
+            show.runFor(5 * SECOND);
+            changes += before.equals(leader(Role.REGISTRY)) ? 0 : 1;
+        }
+
+        assertThat(changes).as("hand-overs for one cell's sake").isLessThanOrEqualTo(1);
     }
 
     private Read.Counts counts() {
