@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -128,6 +129,21 @@ class FallbackTest {
 
             speakUntil(fallback, () -> carries(first, 0) && carries(apart, 1) && neighbour.tunnels.isEmpty());
             fallback.close();
+        }
+    }
+
+    @Test
+    @KnownIssue("lane A crosses the host of broker B")
+    void norIsOneWhoseDoorIsKnownByAnotherAddress() throws Exception {
+        brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
+        try (Door besideB = new Door(12, true);
+                Door besideA = new Door(11, true)) {
+            Fallback fallback = new Fallback(relayAt(besideB, besideA), new Counters(), () -> {});
+            speakUntil(fallback, () -> nowNs > 5 * Timing.SECOND && besideA.tunnels.size() + besideB.tunnels.size() == 2);
+            boolean crosses = carries(besideB, 0);
+            fallback.close();
+
+            assertThat(crosses).as("lane A crosses the host of broker B").isFalse();
         }
     }
 
