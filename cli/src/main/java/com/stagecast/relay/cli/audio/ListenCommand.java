@@ -124,7 +124,7 @@ public final class ListenCommand implements Callable<Integer> {
                 Frame frame = inbox.poll(POLL);
                 long nowNs = ClientLoop.fromNanoTime(System.nanoTime());
                 if (live && nowNs - lookedNs > Timing.MAX_AGE_NS) {
-                    recording.onStall(nowNs);
+                    recording.onStall(lookedNs, nowNs);
                 }
                 lookedNs = nowNs;
                 if (frame != null) {

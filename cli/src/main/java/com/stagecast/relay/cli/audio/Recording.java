@@ -16,7 +16,8 @@ final class Recording {
     private final OpusWriter out;
     private @Nullable Frame last;
     private long lastStartUs;
-    private long stoodStillUntilNs = Long.MIN_VALUE;
+    private long stalledUs; // not yet taken out of the silence
+    private long missedUntilNs;
     private long packets;
     private long notOpus;
 
@@ -31,9 +32,7 @@ final class Recording {
             notOpus++;
             return;
         }
-        if (last == null || last.captureNs() < stoodStillUntilNs) {
-            lastStartUs = out.endUs();
-        } else {
+        if (last != null) {
             long byClockUs = (frame.captureNs() - last.captureNs()) / 1000;
             long byMediaUs = frame.mediaUs() - last.mediaUs();
             // The speaker's own timeline is exact, but each take has its own, and a take's first frame can be lost.
@@ -42,6 +41,7 @@ final class Recording {
                     && byMediaUs >= 0
                     && Math.abs(byMediaUs - byClockUs) < Timing.MAX_AGE_NS / 1000;
             lastStartUs = sameTake ? lastStartUs + byMediaUs : Math.max(lastStartUs + byClockUs, out.endUs());
+            shortenSilenceBefore(0);
             if (sameTake && frame.sequence() > last.sequence() + 1 && lastStartUs - out.endUs() <= MAX_CONCEALED_US) {
                 out.concealUntil(lastStartUs);
             }
@@ -49,19 +49,29 @@ final class Recording {
         }
         out.write(frame.payload());
         last = frame;
+        stalledUs = frame.captureNs() < missedUntilNs ? stalledUs : 0;
         packets++;
     }
 
     /** Writes the silence that no frame can fill any more, so that a live player does not get it all afterwards. */
     void catchUp(long nowNs) throws IOException {
-        if (last != null && last.captureNs() >= stoodStillUntilNs) {
-            out.silenceUntil(lastStartUs + (nowNs - Timing.MAX_AGE_NS - last.captureNs()) / 1000);
+        if (last != null) {
+            long sinceLastUs = (nowNs - Timing.MAX_AGE_NS - last.captureNs()) / 1000;
+            shortenSilenceBefore(sinceLastUs);
+            out.silenceUntil(lastStartUs + sinceLastUs);
         }
     }
 
     /** Leaves out the silence of a stall that has just ended. A live player has waited it out, and would stay behind by it. */
-    void onStall(long nowNs) {
-        stoodStillUntilNs = nowNs - Timing.MAX_AGE_NS;
+    void onStall(long sinceNs, long nowNs) {
+        stalledUs += (nowNs - sinceNs) / 1000;
+        missedUntilNs = nowNs - Timing.MAX_AGE_NS;
+    }
+
+    private void shortenSilenceBefore(long sinceLastUs) {
+        long cutUs = Math.clamp(lastStartUs + sinceLastUs - out.endUs(), 0, stalledUs);
+        lastStartUs -= cutUs;
+        stalledUs -= cutUs;
     }
 
     long packets() {

@@ -69,12 +69,24 @@ class RecordingTest {
     @Test
     void writesNoSilenceForTheTimeThatALiveOutputStoodStill() throws IOException {
         recording.add(frame(1, 10, 0, 70_000));
-        recording.onStall(75_000_000_000L);
+        recording.onStall(70_000_000_000L, 75_000_000_000L);
         recording.catchUp(75_000_000_000L);
         recording.add(frame(1, 250, 4800, 74_800));
         recording.add(frame(1, 251, 5800, 75_800));
 
         assertThat(startsMs(SPEECH.length)).containsExactly(0L, 20L, 1020L);
+    }
+
+    @Test
+    void keepsTheRestOfAPauseInWhichItStoodStill() throws IOException {
+        recording.add(frame(1, 10, 0, 70_000));
+        recording.catchUp(71_000_000_000L);
+        recording.onStall(71_000_000_000L, 71_600_000_000L);
+        recording.catchUp(80_000_000_000L);
+        assertThat(writer.endUs()).isEqualTo(9_000_000);
+        recording.add(frame(1, 11, 12_000, 82_000));
+
+        assertThat(startsMs(SPEECH.length)).containsExactly(0L, 11_400L);
     }
 
     @Test

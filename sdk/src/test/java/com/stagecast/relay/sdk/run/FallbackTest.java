@@ -139,7 +139,8 @@ class FallbackTest {
         try (Door besideB = new Door(12, true);
                 Door besideA = new Door(11, true)) {
             Fallback fallback = new Fallback(relayAt(besideB, besideA), new Counters(), () -> {});
-            speakUntil(fallback, () -> nowNs > 5 * Timing.SECOND && besideA.tunnels.size() + besideB.tunnels.size() == 2);
+            speakUntil(
+                    fallback, () -> nowNs > 5 * Timing.SECOND && besideA.tunnels.size() + besideB.tunnels.size() == 2);
             boolean crosses = carries(besideB, 0);
             fallback.close();
 
