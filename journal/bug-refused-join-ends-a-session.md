@@ -29,6 +29,9 @@ One more run, on eight cores that it shared with browsers and a build, took 46 s
 In three more pairs, with f71ba787, a voice server's costs were lost in the host's noise: 4.0 to 4.3 us a delivery against 3.4 to 5.2 (`bench fanout --listeners 2000 --standbys`),
 and 439 to 620 us a first join against 446 to 589 (`bench joins`, the third of three steps at 1,250 a second).
 
+Once a rejoin was applied without streams or a tree of the contested, three more pairs were run on an idle machine, of e8a1bd69 and 36061e2c.
+First joins took 1.7 to 1.9 s against 2.0 to 2.2, rejoins 1.8 to 2.5 against **3.2 to 3.7**, and those with the leader killed 2.0 to 2.3 against 3.1 to 3.5.
+
 **Tests.** `GivenUpJoinTest`, `WhepReplacementTest`, `SocketReplacementTest`, and `DirectoryTest` for the state.
 
 ## The rejoin's cost
