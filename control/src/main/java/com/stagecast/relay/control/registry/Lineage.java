@@ -35,12 +35,14 @@ final class Lineage {
     /** Returns whether this member must log nothing, and tells the operator why. */
     boolean holdsUp() {
         boolean blank = mesh.catalog().version() == 0;
-        boolean behind = log.isLeader() && (isAhead(Role.BROKER) || isAhead(blank ? Role.DIRECTORY : Role.REGISTRY));
+        // A catalog that an operator has had begun afresh starts beyond every version that a node can have.
+        boolean inDoubt = log.isLeader() && (!blank || log.mayHaveLostAll());
+        boolean behind = inDoubt && (isAhead(Role.BROKER) || isAhead(blank ? Role.DIRECTORY : Role.REGISTRY));
         long nowNs = context.env().nowNs();
         behindSinceNs = behind ? Math.min(behindSinceNs, nowNs) : Long.MAX_VALUE;
         boolean awaitsRestore = behind && (blank || nowNs - behindSinceNs > REPORT_AFTER_NS);
         context.env().counters().get("registry_awaits_restore").set(awaitsRestore ? 1 : 0);
-        List<String> awaited = blank && log.isLeader() && log.mayHaveLostAll()
+        List<String> awaited = blank && inDoubt
                 ? Stream.concat(awaited(Role.BROKER, Node::name), awaited(Role.DIRECTORY, Node::cell))
                         .toList()
                 : List.of();

@@ -220,6 +220,28 @@ class EnrolmentTest {
         return answers.getFirst();
     }
 
+    /** Its members serve their old catalog until the order is carried out, so even a node that was stopped may have that. */
+    @Test
+    void aRegistryThatAnOperatorHasEmptiedBeginsItsCatalogBesideABrokerWithTheOldOne() {
+        start(file(1), file(1));
+        Mesh broker = startBroker(file(1));
+        world.runFor(5 * SECOND);
+        ((SimProcess) group.remove("core-1").env).kill();
+
+        leader = "";
+        start(file(1), List.of());
+        Member emptied = group.get("core-1");
+        emptied.begunAfresh = true;
+        emptied.state.onRecovered(emptied.env.wallMs());
+        world.runFor(5 * SECOND);
+        leader = "core-1";
+        world.runFor(5 * SECOND);
+
+        assertThat(registries.get("core-1").catalog().version())
+                .isPositive()
+                .isEqualTo(broker.catalog().version());
+    }
+
     @Test
     void aRegistryOfOneRemovesTheMemberThatItHasReplacedAndNoOther() {
         start(file(1), file(1, 2));
@@ -300,6 +322,7 @@ class EnrolmentTest {
         final Env env;
         final ReplicatedState state;
         String trouble = "";
+        boolean begunAfresh;
 
         Member(String name, Env env, ReplicatedState state) {
             this.name = name;
@@ -320,7 +343,7 @@ class EnrolmentTest {
 
         @Override
         public boolean mayHaveLostAll() {
-            return true;
+            return !begunAfresh;
         }
 
         @Override
