@@ -50,7 +50,7 @@ public final class RtpPort implements Machine {
             this.caller = caller;
             OpusFilter filter =
                     new OpusFilter(this::send, this::skip, env.counters().dropped("ingest_not_audio"));
-            senders = new Senders(filter::offer);
+            senders = new Senders(filter::offer, packet -> source.turnsTo(packet));
         }
 
         void replaceSource(Source next, Caller itsCaller) {

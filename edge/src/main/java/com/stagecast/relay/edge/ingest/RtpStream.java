@@ -32,7 +32,7 @@ final class RtpStream {
 
     private static final long SHORTEST_PACKET_US = 2500;
 
-    private final CaptureClock clock = new CaptureClock();
+    private CaptureClock clock = new CaptureClock();
     private final Stragglers stragglers = new Stragglers();
     private @Nullable RtpPacket newest;
     private long highest = -1;
@@ -82,6 +82,16 @@ final class RtpStream {
         if (!renumbered) {
             place(packet, count, captureNs, false, sink);
         }
+    }
+
+    /** Leaves the encoder that it waits with for this packet's, if that is the one on air. */
+    boolean turnsTo(RtpPacket packet, @Nullable Aired aired) {
+        if (!waiting || aired == null || !isTwin(packet, packet.header().indexNear(aired.count()), aired)) {
+            return false;
+        }
+        clock = new CaptureClock();
+        stragglers.clear();
+        return true;
     }
 
     /** A packet of the stream had no audio to send, so its number is no hole. */

@@ -89,6 +89,11 @@ public final class Source implements Session, SpeakerEvents {
         onFloor(speaker.grant());
     }
 
+    /** See {@link RtpStream#turnsTo}. */
+    boolean turnsTo(RtpPacket packet) {
+        return stream.turnsTo(packet, speaker.aired());
+    }
+
     @Nullable
     Aired aired() {
         return speaker.aired();

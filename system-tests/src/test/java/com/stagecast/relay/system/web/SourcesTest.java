@@ -148,6 +148,26 @@ class SourcesTest {
         assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
     }
 
+    @Test
+    void aNodeThatHeardTheBackupFirstIsStillTheTwinOfTheEncoderOnAir() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1234);
+        studio.run(1000);
+        Studio.Encoder backup = studio.new Encoder('B', 2, 1234);
+        studio.run(1000);
+        main.alsoSendTo(backup.node);
+        studio.run(1000);
+        long sinceNs = studio.now();
+
+        studio.edges.kill(main.node);
+        studio.run(2000);
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("A");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(100);
+
+        main.on = false;
+        studio.run(1000);
+        assertThat(studio.sourcesSince(studio.now() - 500 * MS)).isEqualTo("B");
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, false"})
     void anEncoderThatStopsRegistersAgainAndRestartsLosesNothing(int server, boolean deletes) {

@@ -58,6 +58,7 @@ final class Studio {
         Reason ended;
 
         private final SimProcess process = cluster.client();
+        private final List<Node> twinNodes = new ArrayList<>();
         private final int ssrc;
         private int sequence;
         private int timestamp;
@@ -80,6 +81,11 @@ final class Studio {
             edges.on(node).registerRtp(ssrc, token(), this);
         }
 
+        /** Sends the same packets to a node at which its SSRC is registered. */
+        void alsoSendTo(Node other) {
+            twinNodes.add(other);
+        }
+
         void countFrom(int newSequence) {
             sequence = newSequence;
         }
@@ -95,10 +101,15 @@ final class Studio {
             packet.raw(payload(name));
             if (on) {
                 sent++;
-                Address to = node.address().withPort(node.address().port() + RtpPort.OFFSET);
-                process.post(() -> process.send(to, packet.array(), packet.length()));
+                sendTo(node, packet);
+                twinNodes.forEach(other -> sendTo(other, packet));
             }
             cluster.world().after(20 * MS, this::send);
+        }
+
+        private void sendTo(Node server, Writer packet) {
+            Address to = server.address().withPort(server.address().port() + RtpPort.OFFSET);
+            process.post(() -> process.send(to, packet.array(), packet.length()));
         }
 
         @Override
