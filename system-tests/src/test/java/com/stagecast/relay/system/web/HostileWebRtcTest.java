@@ -80,8 +80,11 @@ class HostileWebRtcTest {
         Show show = new Show(4);
         Encoder encoder = new Encoder(show, "cleo");
         encoder.check();
+        long handshakes = show.counter(show.owner, "dtls_handshakes_total");
         encoder.shakeHands();
-        show.edges.shakeHandsUntil(encoder::isSecured);
+        // Each end finishes on a real thread, and the server's keys are handed over only while this waits.
+        show.edges.shakeHandsUntil(
+                () -> encoder.isSecured() && show.counter(show.owner, "dtls_handshakes_total") > handshakes);
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cleo"));
         show.run(500);
         show.packets.clear();
