@@ -5,6 +5,8 @@ import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +19,8 @@ import java.util.List;
 final class Microphone {
     /** A source that has sent nothing for this long, not even a ping, no longer keeps another out. */
     private static final long DEAD_AFTER_NS = 300 * Timing.MS;
+
+    private static final int MAX_APPLICATIONS = 16;
 
     final long room;
     final String speaker;
@@ -35,6 +39,10 @@ final class Microphone {
 
     private final Numbering numbering;
     private final ReplayWindow admitted = new ReplayWindow();
+
+    /** The sources that have been live here and do not yield, oldest first. Each was replaced by the next. */
+    private final LongList applications = new LongArrayList(1);
+
     private boolean hasSource;
     private long source;
     private long base;
@@ -72,6 +80,9 @@ final class Microphone {
             }
             hasSource = true;
             source = connection.hello.source();
+            if (!connection.hello.yields()) {
+                rememberApplication();
+            }
             knowsCount = itsBase <= used;
             base = itsBase > used ? itsBase : numbering.baseAbove(used);
         } else if (itsBase == 0 && !knowsCount) {
@@ -81,9 +92,24 @@ final class Microphone {
         base = Math.max(base, itsBase);
     }
 
+    private void rememberApplication() {
+        applications.rem(source);
+        applications.add(source);
+        if (applications.size() > MAX_APPLICATIONS) {
+            applications.removeLong(0);
+        }
+    }
+
     boolean isKeptOut(Connection claimant, long nowNs) {
         return !isLive(claimant)
-                && connections.stream().anyMatch(each -> isLive(each) && keepsOut(each, claimant, nowNs));
+                && (wasReplaced(claimant)
+                        || connections.stream().anyMatch(each -> isLive(each) && keepsOut(each, claimant, nowNs)));
+    }
+
+    /** That holds while its successor is away. A higher base says that the other broker saw them in the other order. */
+    private boolean wasReplaced(Connection claimant) {
+        int place = claimant.hello.yields() ? -1 : applications.indexOf(claimant.hello.source());
+        return place >= 0 && place < applications.size() - 1 && claimant.shownBase != 0 && claimant.shownBase <= base;
     }
 
     /**

@@ -33,6 +33,7 @@ final class Place {
         boolean live;
         long objectsUntilNs = Long.MIN_VALUE;
         long newUntilNs = Long.MIN_VALUE;
+        long replacedSinceNs = Long.MAX_VALUE;
     }
 
     Place(boolean yields) {
@@ -84,9 +85,11 @@ final class Place {
         }
     }
 
-    /** This lane's broker hears a later application. */
-    void onReplaced(int lane, long nowNs) {
+    /** This lane's broker knows of a later application. Says whether it has kept saying so, which makes it final. */
+    boolean onReplaced(int lane, long nowNs) {
         objects(lane, nowNs + REPLACED_FOR_NS);
+        words[lane].replacedSinceNs = Math.min(words[lane].replacedSinceNs, nowNs);
+        return nowNs - words[lane].replacedSinceNs > REPLACED_FOR_NS;
     }
 
     private void objects(int lane, long untilNs) {
@@ -116,6 +119,7 @@ final class Place {
             watchedUntilNs = Math.max(watchedUntilNs, nowNs);
         }
         words[lane].live = status.base() != 0;
+        words[lane].replacedSinceNs = Long.MAX_VALUE;
         words[lane].objectsUntilNs = status.keptOut() ? nowNs + OBJECTION_NS : Long.MIN_VALUE;
         live = words[lane].live || (isOtherLaneUp && words[1 - lane].live);
         keptOut = !live && (keptOut || status.keptOut());

@@ -272,10 +272,11 @@ public final class SpeakerMachine implements Machine {
             case REFUSED -> {
                 Reason reason = in.choice(Reason.values());
                 line.onRefused();
-                if (reason == Reason.REPLACED) {
-                    place.onReplaced(lines.indexOf(line), env.nowNs());
+                if (reason == Reason.REPLACED && place.onReplaced(lines.indexOf(line), env.nowNs())) {
+                    end(reason);
+                } else {
+                    onRefused(reason);
                 }
-                onRefused(reason);
             }
             default -> throw new MalformedException("not a message from a broker");
         }

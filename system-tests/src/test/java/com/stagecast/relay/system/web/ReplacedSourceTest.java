@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -52,13 +53,47 @@ class ReplacedSourceTest {
         assertStaysOutAfter(cut);
     }
 
+    @Test
+    void staysOutWhileTheNewOneIsAwayForLong() {
+        BiPredicate<Address, Address> away =
+                (from, to) -> from.equals(current.device.address()) || to.equals(current.device.address());
+        studio.lost = studio.lost.or(away);
+        studio.run(6500);
+
+        assertStaysOutAfter(away);
+    }
+
+    @Test
+    @KnownIssue("the newer one's end")
+    void staysOutEvenIfBothBrokersRestartWhileTheNewOneIsAway() {
+        BiPredicate<Address, Address> away =
+                (from, to) -> from.equals(current.device.address()) || to.equals(current.device.address());
+        studio.lost = studio.lost.or(away);
+        studio.restart(studio.nodes(Role.BROKER));
+        studio.run(4000);
+
+        assertStaysOutAfter(away);
+    }
+
+    @Test
+    void endsAtOneBrokersWordBeforeThatOneRestartsToo() {
+        BiPredicate<Address, Address> cut = (from, to) -> from.equals(current.device.address()) && isTheBroker(to);
+        studio.lost = studio.lost.or(cut);
+        studio.restart(List.of(broker));
+        studio.run(6000);
+        studio.lost = cut;
+        studio.run(4000);
+
+        assertThat(old.ended).isEqualTo(Reason.REPLACED);
+    }
+
     private void assertStaysOutAfter(BiPredicate<Address, Address> lostAtFirst) {
         studio.lost = lostAtFirst;
         studio.run(2500);
         studio.lost = (_, _) -> false;
         studio.run(5000);
 
-        assertThat(current.ended).isNull();
+        assertThat(current.ended).as("the newer one's end").isNull();
         assertThat(old.ended).isEqualTo(Reason.REPLACED);
         assertThat(studio.sourcesSince(sinceNs)).isEqualTo("N");
     }
