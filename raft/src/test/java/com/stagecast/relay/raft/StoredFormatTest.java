@@ -187,7 +187,7 @@ class StoredFormatTest {
         assertThat(repair().findings()).isEmpty();
     }
 
-    /** The power fails between the cut and the sync of the entry that follows it. */
+    /** Both if the power fails between the cut and the sync of the entry that follows it, and after that sync. */
     @Test
     void aLogThatALeaderHasCutBackIsWhole() throws Exception {
         try (TestGroup group = new TestGroup(root.resolve("cut"), 3).startAll()) {
@@ -213,6 +213,12 @@ class StoredFormatTest {
 
             assertThat(contents.last().getIndex()).isEqualTo(at.last().getIndex());
             assertThat(contents.findings()).isEmpty();
+
+            disk = group.disk(follower);
+            Repair.Contents synced = repair();
+
+            assertThat(synced.last().getIndex()).isEqualTo(at.last().getIndex() + 1);
+            assertThat(synced.findings()).isEmpty();
         }
     }
 

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry is put back to a backup from before a hand-off and a removal, while other nodes keep running. */
@@ -158,10 +159,13 @@ class RestoreTest {
         assertThat(dir.keys("new").newcomerIn()).containsExactly(Role.DIRECTORY);
     }
 
-    /** A folder in the place of a node's TLS key stops the command where it comes to that node. */
+    /** A file in the place of a node's folder stops the command at that node; a folder for its TLS key, within it. */
     @ParameterizedTest
-    @ValueSource(strings = {"east-voice", "east-b", "east-directory"})
-    void aNewCellHasItsFounderAfterAnIssueThatWasCutShort(String at) throws Exception {
+    @CsvSource({
+        "east-voice, false", "east-b, false", "east-directory, false",
+        "east-voice, true", "east-b, true", "east-directory, true"
+    })
+    void aNewCellHasItsFounderAfterAnIssueThatWasCutShort(String at, boolean within) throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(FreePorts.forNodes(6), 10)
                 .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
@@ -171,7 +175,7 @@ class RestoreTest {
         layout.add("east-voice", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE));
         layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
         layout.add("east-directory", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
-        Path inTheWay = Files.createDirectories(dir.keys(at).tlsKeyFile());
+        Path inTheWay = within ? Files.createDirectories(dir.keys(at).tlsKeyFile()) : Files.createFile(dir.keys(at).folder());
         assertThatIOException().isThrownBy(() -> ClusterDir.create(folder, ClusterFile.of(layout.nodes())));
 
         Files.delete(inTheWay);
