@@ -175,7 +175,9 @@ class RestoreTest {
         layout.add("east-voice", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE));
         layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
         layout.add("east-directory", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
-        Path inTheWay = within ? Files.createDirectories(dir.keys(at).tlsKeyFile()) : Files.createFile(dir.keys(at).folder());
+        Path inTheWay = within
+                ? Files.createDirectories(dir.keys(at).tlsKeyFile())
+                : Files.createFile(dir.keys(at).folder());
         assertThatIOException().isThrownBy(() -> ClusterDir.create(folder, ClusterFile.of(layout.nodes())));
 
         Files.delete(inTheWay);
