@@ -144,7 +144,15 @@ final class OwnedCohort {
         tellFormerOwner(formerOwner);
     }
 
-    void tellFormerOwner(Link former) {
+    /** The former owner may have overtaken this server as it took the cohort, and so have shut it out of the players. */
+    void onStaleMark(Link former, Cohort.Mark mark) {
+        if (takenUnder != null && mark.index() > stream.numbering.used()) {
+            stream.numbering.overtake(mark.index());
+        }
+        tellFormerOwner(former);
+    }
+
+    private void tellFormerOwner(Link former) {
         if (takenUnder != null) {
             former.send(Message.TAKEN.about(stream.id).u64(takenUnder));
         }

@@ -119,10 +119,10 @@ public final class Playback {
     }
 
     /** A server has said how far it has got with a cohort for which this one is no standby. */
-    void onStaleMark(Link from, long id) {
+    void onStaleMark(Link from, long id, Cohort.Mark mark) {
         OwnedCohort cohort = cohorts.get(id);
         if (cohort != null) {
-            cohort.tellFormerOwner(from);
+            cohort.onStaleMark(from, mark);
         }
     }
 

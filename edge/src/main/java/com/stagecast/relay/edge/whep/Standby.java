@@ -142,7 +142,7 @@ final class Standby implements Absences.Watcher {
             if (cohort != null) {
                 cohort.onMark(mark);
             } else {
-                playback.onStaleMark(from, id);
+                playback.onStaleMark(from, id, mark);
             }
         }
     }

@@ -85,7 +85,8 @@ final class StandbyCohort {
         } else if (nowNs - coveringSinceNs >= Standby.TAKE_FOR_GOOD_NS) {
             return true;
         }
-        if (nowNs >= reportAtNs) {
+        // A report makes the owner overtake this server. One that is not heard could not say that it has.
+        if (nowNs >= reportAtNs && owner.silentNs() <= nowNs - coveringSinceNs) {
             report();
         }
         return false;

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +66,44 @@ class WhepReturnTest {
         show.run(2000);
 
         assertThat(show.gapMs()).as("the gap with both of its servers gone").isLessThan(500);
+    }
+
+    @Test
+    void isNotShutOutByAnOwnerThatHearsItsStandbyButIsNotHeard() throws Exception {
+        Show show = new Show(1);
+        carry(show, () -> -1);
+        show.run(6000);
+
+        assertThat(show.counter(show.standby, "whep_adopted_total")).isOne();
+        assertThat(show.gapMs()).isLessThan(500);
+        show.assertSafe();
+    }
+
+    @Test
+    void isNotShutOutByAnOwnerThatTakesItBackTooLate() throws Exception {
+        Show show = new Show(1);
+        long cutNs = show.cluster.world().nowNs();
+        // The standby hears it again just in time, but all that it then sends comes after the adoption.
+        carry(show, () -> {
+            long ms = (show.cluster.world().nowNs() - cutNs) / Timing.MS;
+            return ms < 1500 ? -1 : ms < 1550 ? 400 * Timing.MS : Math.max(0, 2200 - ms) * Timing.MS;
+        });
+        show.run(6000);
+
+        assertThat(show.counter(show.standby, "whep_adopted_total")).isOne();
+        assertThat(show.gapMs()).isLessThan(500);
+        show.assertSafe();
+    }
+
+    /** Delays what the owner sends to other nodes, or loses it if the delay is negative. */
+    private static void carry(Show show, LongSupplier delayNs) {
+        show.cluster.world().setNetwork((from, to, _, arriveAfterNs) -> {
+            boolean isOwners = from.equals(show.owner.addressOf(Role.VOICE)) && !to.equals(show.phone.address());
+            long extraNs = isOwners ? delayNs.getAsLong() : 0;
+            if (extraNs >= 0) {
+                arriveAfterNs.accept(Timing.MS / 10 + extraNs);
+            }
+        });
     }
 
     @Test
