@@ -95,6 +95,22 @@ class WhepReturnTest {
         show.assertSafe();
     }
 
+    @Test
+    @KnownIssue("the gap after an owner was heard for a moment")
+    void norByOneThatIsHeardForAMomentOnly() throws Exception {
+        Show show = new Show(1);
+        long cutNs = show.cluster.world().nowNs();
+        carry(show, () -> {
+            long ms = (show.cluster.world().nowNs() - cutNs) / Timing.MS;
+            return ms >= 1500 && ms < 1550 ? 400 * Timing.MS : -1;
+        });
+        show.run(6000);
+
+        assertThat(show.gapMs())
+                .as("the gap after an owner was heard for a moment")
+                .isLessThan(500);
+    }
+
     /** Delays what the owner sends to other nodes, or loses it if the delay is negative. */
     private static void carry(Show show, LongSupplier delayNs) {
         show.cluster.world().setNetwork((from, to, _, arriveAfterNs) -> {
