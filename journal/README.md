@@ -99,12 +99,15 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 
 - [A follower acknowledged an entry that it had not synced](bug-acknowledged-before-sync.md)
 - [`BrokerSlotVacant` stayed quiet when all brokers died](bug-all-brokers-dead-no-alert.md)
+- [A broker told all its speakers of a slot's change in one turn](bug-all-speakers-told-in-one-turn.md)
 - [A restore took another cluster's backup](bug-another-clusters-backup.md)
 - [`ApiClient` dropped a base URL's path, and called a write refused that another member held](bug-api-client-path-and-token.md)
 - [A directory took assignments that its heap could not hold](bug-assignments-not-weighed.md)
 - ["Leave the floor" put somebody on air](bug-back-button-opens-microphone.md)
+- [The manual promised a backup for an application that is only silent](bug-backup-and-a-silent-application.md)
 - [A backup of a registry that had lost its records replaced the good one](bug-backup-of-nothing.md)
 - [A backup to a pipe replaced the pipe](bug-backup-replaces-pipe.md)
+- [A bad cell keeps moving the registry's lead](bug-bad-cell-moves-the-leader.md)
 - [Losing one broker put the backup on air](bug-broker-loss-swaps-source.md)
 - [A broker that answered the registry but reached no cell was never replaced](bug-broker-that-reaches-no-cell.md)
 - [A step of a browser's clock cost over a second of audio](bug-browser-clock-step.md)
@@ -115,15 +118,24 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A browser on WebSocket stayed, silent, in a cell without a feed](bug-browser-stays-in-unfed-cell.md)
 - [A group whose disk had been full never elected a leader again](bug-candidate-on-a-full-disk.md)
 - [Removing a cell while a bridge elsewhere was down froze every floor](bug-cell-removal-freezes-the-floor.md)
+- [Clients went on trusting a revoked node](bug-clients-trust-a-revoked-node.md)
+- [A wrong clock put two joins in the wrong order](bug-clocks-order-joins-wrongly.md)
 - [Reading a cluster of 10,000 nodes held a member for seconds](bug-cluster-read-stalls-registry.md)
 - [The console's dialogs could act on, or speak of, another room](bug-console-ends-the-wrong-room.md)
 - [Five wrong or missing statements in the console](bug-console-says-what-is-not-so.md)
 - [Requests that are costly to parse held up audio, and kept newcomers out](bug-costly-requests-stall-audio.md)
+- [A log whose end was corrupt or missing passed for whole](bug-cut-log-passes-for-whole.md)
+- [The listeners of a host that was cut from its cell were missing, and no cell was named silent](bug-cut-off-host-taken-for-dead.md)
 - [Listeners of a server that was cut from its directory lost their assignments](bug-cut-off-server-loses-assignments.md)
+- [The demo ended void on two cores](bug-demo-void-on-two-cores.md)
 - [A directory's replaced leader went on answering lists](bug-deposed-directory-answers.md)
 - [The diagnosis gave causes that it could not know](bug-diagnosis-guesses.md)
+- [Players that cannot move used up a drain's asks](bug-drain-asks-the-same-players.md)
 - [DTMF was taken for Opus, and padding hid Opus](bug-dtmf-heard-as-audio.md)
+- [Tests that were eased after a failure](bug-eased-tests.md)
+- [After `records restore --empty`, a cluster whose nodes started together never started](bug-empty-restore-never-starts.md)
 - [After `records restore --empty`, room ids and grants were issued again](bug-empty-restore-reuses-ids.md)
+- [After the brokers restarted in a break, an encoder that registered again was not heard](bug-encoder-counts-below-the-marks.md)
 - [A node that was behind took a name for the ended room](bug-ended-room-by-name.md)
 - [The end of a room succeeded while its holder stayed on air](bug-ended-room-plays-on.md)
 - [A wait for audio that never ended was in no histogram](bug-endless-gap-uncounted.md)
@@ -135,27 +147,43 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A frame of no duration threw on every voice server](bug-frame-of-no-duration.md)
 - [A follower's full disk ran the leader out of memory](bug-full-disk-kills-leader.md)
 - [One old disk forked a group that had been grown from one member](bug-grown-group-forks.md)
+- [A hand-off among thousands of speakers stalled both brokers](bug-hand-off-told-to-every-speaker.md)
 - [New brokers numbered the holder below the listeners' marks](bug-holder-numbered-too-low.md)
 - [A 413 had no body, and a whole URL as a target got 404](bug-http-refusals.md)
 - [Doors kept sending newcomers to a directory whose disk hung](bug-hung-directory-takes-joins.md)
+- [A member whose disk hung passed for ready](bug-hung-disk-passes-for-ready.md)
 - [A leader whose disk hung in a snapshot never handed over](bug-hung-disk-stops-group.md)
+- [`init` put both of a cell's lanes on one host](bug-init-puts-both-lanes-on-one-host.md)
+- [`keys issue` did not finish what an interrupted one had begun](bug-interrupted-keys-issue.md)
+- [The drill's judge reported an assignment lost that the directory had](bug-judge-takes-unlisted-for-lost.md)
 - [After a quick change of the cluster key, listeners who lost their server never came back](bug-key-change-strands-listeners.md)
 - [Key files were renamed with no sync of their folder](bug-key-files-not-synced.md)
 - [`keys issue` on a host overwrote its nodes' identities](bug-keys-issue-on-a-host.md)
 - [A broker that came during a pending grant did not carry the holder](bug-late-broker-carries-no-holder.md)
-- [A process that has stood still plays some frames late (open)](bug-late-frames-after-a-pause.md)
+- [A process that has stood still plays some frames late (narrowed)](bug-late-frames-after-a-pause.md)
 - [A restored member that came back late overwrote all that was acknowledged since](bug-late-restore-overwrites.md)
 - [One late speaker made a far cell take its brokers for dead](bug-late-speaker-unfeeds-other-rooms.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](bug-leader-and-broker-lost-in-a-hand-off.md)
 - [A new leader led for ever, and took no write](bug-leader-never-ready.md)
+- [`listen --out -` left its player behind after a stall](bug-listen-leaves-its-player-behind.md)
+- [A caster whom everybody heard was reported lost](bug-live-speaker-reported-lost.md)
 - [A restore of a group of one onto more members was withdrawn](bug-lone-member-withdraws-restore.md)
 - [In a cluster of one cell the vote never moved to the lane's other bridge](bug-lone-vote-never-moves.md)
+- [A phone on a train once heard nothing for 8 s (open)](bug-long-silence-of-a-phone.md)
 - [A speaker's long token did not fit in its hello](bug-long-speaker-token.md)
-- [A lossy machine beside a paused server can cost over 500 ms (open)](bug-lossy-machine-and-paused-server.md)
+- [A lopsided link between regions had frames played late (narrowed)](bug-lopsided-link.md)
+- [A lossy machine beside a paused server cost over 500 ms](bug-lossy-machine-and-paused-server.md)
+- [A lost host kept its cell's directory from forgetting anybody](bug-lost-host-stops-sweeps.md)
+- [With two or three cells, one lying cell can get a fenced speaker played in another (open)](bug-lying-cell-among-three.md)
+- [Anybody could read a node's metrics](bug-metrics-open-to-all.md)
+- [A listener who changed servers through loss was off the list](bug-moving-listener-unlisted.md)
 - [Replacing the authority broke TLS](bug-new-authority-breaks-tls.md)
 - [Replacing a group's only member began a second, empty group](bug-newcomer-founds-second-group.md)
 - [The eighth `keys rotate-token` wrote a key set that no node starts with](bug-ninth-token-key.md)
+- [A WebSocket listener behind a proxy had no standby](bug-no-standby-behind-a-proxy.md)
 - [OBS could not end its WHIP session](bug-obs-cannot-hang-up.md)
+- [A far phone that had not reached its standby lost over 500 ms](bug-old-hello-dates-a-standby.md)
+- [A replaced speaker came back, took the air and ended its successor](bug-old-speaker-ends-the-new.md)
 - [One wrong wall clock undid removals and cut drains short](bug-one-clock-dates-all.md)
 - [`init` put a small cell's assignments on one disk](bug-one-disk-holds-a-directory.md)
 - [One host with no token could block a node's joins](bug-one-host-blocks-joins.md)
@@ -163,6 +191,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [One room's admin could use up the cluster's removals and open calls](bug-one-room-uses-up-the-cluster.md)
 - [An encoder was taken for the slower twin of another](bug-one-ssrc-two-encoders.md)
 - [One ticket held a seat on every server, and a standby played to somebody who was not listed](bug-one-ticket-many-seats.md)
+- [An overloaded broker dropped the largest room's audio with the small rooms'](bug-overloaded-broker-drops-the-final.md)
 - [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](bug-paced-reader-loses-seat.md)
 - [A speaker's token with base64 padding got no answer, and leaked a socket](bug-padded-token-leaks-sockets.md)
 - [The room page said that no server could take a listener who was hearing](bug-page-denies-audio.md)
@@ -175,51 +204,78 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A power cut that saved sectors out of order counted as damage](bug-power-cut-counts-as-damage.md)
 - [The presence recipe dropped listeners who were still there](bug-presence-drops-listeners.md)
 - [Presence lost events without saying `missed`](bug-presence-never-says-missed.md)
+- [The registry's probe made a broker forget that it was behind](bug-probe-hides-newer-catalog.md)
+- [A read could take over the promised 3 s](bug-read-over-three-seconds.md)
 - [A cell that was removed, and added again on new nodes, never got a directory](bug-readded-cell-never-starts.md)
+- [Many readers of a list made a healthy cell silent](bug-readers-silence-a-cell.md)
 - [A restarted broker was ready before it carried its lane](bug-ready-before-carrying.md)
 - [A recovery rolled a running majority back](bug-recover-beside-live-majority.md)
 - [A recovery of five members with two survivors never ended](bug-recover-five-never-starts.md)
+- [A registry with 100,000 rooms never came back from a recovery](bug-recovery-drowns-in-barriers.md)
 - [A restore or a recovery erased every event](bug-recovery-erases-events.md)
 - [A refused write was applied when repeated under its key](bug-refusal-forgotten.md)
 - [A join that was refused or given up ended the participant's working session](bug-refused-join-ends-a-session.md)
 - [The registry deposed both of a room's healthy brokers](bug-registry-deposes-both-lanes.md)
 - [A refused `remove-cell` had removed half of the cell](bug-remove-cell-half-applied.md)
 - [`remove-node` took the last broker that worked](bug-remove-node-silences-all.md)
+- [A removal got 200 while a cell that could not be heard played on](bug-removed-listener-hears-on.md)
+- [A removed node is trusted until it is revoked](bug-removed-node-still-trusted.md)
 - [A repeated webhook post could hold more events, under a new id](bug-repeated-post-changes.md)
+- [A grown group's first member founded a second when its disk was replaced as it ran](bug-replaced-disk-founds-again.md)
 - [An entry that replaced a synced one was acknowledged before its own sync](bug-replaced-entry-acknowledged-early.md)
 - [After a called-off move, a listener ignored that it was replaced](bug-replaced-listener-fights-back.md)
+- [A registry that had been restored on other hosts came back, and acknowledged writes](bug-replaced-registry-returns.md)
 - [A broker or bridge that restarted with the registry down left its lane silent](bug-restart-without-the-registry.md)
 - [A cell that came back counted the listeners that it had when it died](bug-restarted-cell-counts-ghosts.md)
 - [A restore that was run as root left a member that could not start](bug-restore-as-root.md)
+- [A restore gave votes back to cells that had been removed, and silenced every room](bug-restore-brings-back-voters.md)
 - [A restore let removed participants back in, and took any one cell's word for others](bug-restore-forgets-removals.md)
+- [After a restore, voice servers whose bridges were newer than the backup stayed deaf](bug-restore-strands-voice-servers.md)
 - [Running nodes never found a registry that was restored on other hosts](bug-restored-registry-not-found.md)
 - [`keys retire-tokens` dropped the backend's own key](bug-retire-tokens-drops-backends-key.md)
 - [Revocations that ran at the same time overwrote each other](bug-revocations-lost.md)
 - [A role's thread ended while its process lived](bug-role-dies-and-process-lives.md)
 - [Drains went unanswered or were refused for empty rooms, and the overview missed small rooms](bug-rooms-counted-one-by-one.md)
+- [A backup RTP encoder displaced a healthy one](bug-rtp-backup-displaces-the-caster.md)
+- [An RTP registration did not outlive its node](bug-rtp-registration-lost-in-a-restart.md)
 - [A repeated RTP registration left its first `Location` dead](bug-rtp-repeat-kills-location.md)
+- [A rush was refused while seats were free (partly open)](bug-rush-refused-with-seats-free.md)
 - [Closing two clients from each other's events hung the app](bug-sdk-close-deadlock.md)
 - [With its URL's doors down, a short dropout stranded an SDK client](bug-sdk-stuck-on-dead-door.md)
+- [A second grant beside a broker's fault silenced the room](bug-second-grant-leaves-silence.md)
 - [`set-members` reported success for a new address, and changed nothing](bug-set-members-ignores-address.md)
-- [A server that is short of CPU sometimes sheds more than it must (open)](bug-sheds-too-much.md)
+- [A full network behind a short queue gives gaps over 500 ms (open)](bug-shallow-queue.md)
+- [A server went on shedding for 12 s after a queue had gone](bug-sheds-after-the-queue-has-gone.md)
+- [A server that was short of CPU sometimes shed more than it had to](bug-sheds-too-much.md)
+- [One room's short frames thinned every room](bug-short-frames-thin-everybody.md)
 - [Hand-offs beside faults can still leave over 500 ms of silence (open)](bug-silence-in-random-hand-offs.md)
 - [A silent cell was taken to be empty](bug-silent-cell-taken-for-empty.md)
 - [A holder who sent nothing was reported on air](bug-silent-holder-on-air.md)
 - [`set-members` with a silent newcomer stopped a healthy group](bug-silent-newcomer-stops-group.md)
 - [A planned move took away a cell's or a room's only lane](bug-slot-move-takes-the-only-lane.md)
+- [A slow `onFrame` was reported as a lost feed](bug-slow-event-looks-like-a-lost-feed.md)
 - [A listener on a link that was too slow was not told why it heard nothing](bug-slow-link-gives-no-cause.md)
+- [Writes take up to 6.9 s to return after a power cut under 700 busy rooms](bug-slow-return-after-a-power-cut.md)
 - [A registry of one could never remove a member that it had replaced](bug-small-registry-keeps-old-member.md)
 - [`speak --live` sent a backlog as fresh](bug-speak-live-falls-behind.md)
+- [A speaker knew only the doors of its URL](bug-speaker-learns-no-doors.md)
 - [A speaker stayed with deposed brokers](bug-speaker-stays-with-deposed-brokers.md)
 - [`keys issue` kept a TLS certificate for a node's old address](bug-stale-tls-certificate.md)
+- [A stalled WebSocket was not told its end, or its receipt](bug-stalled-socket-loses-its-end.md)
 - [In a cell that was being left, listeners redialled a standby without a pause](bug-standby-redial-storm.md)
 - [`records status` succeeded with a member cut off](bug-status-passes-cut-off-member.md)
+- [A stock WHEP player outlived one lost server and no second](bug-stock-player-outlives-one-loss.md)
+- [A stock WHEP player went silent after its standby had adopted it](bug-stock-player-shut-out.md)
 - [An ordinary stop logged a bug](bug-stop-logs-a-bug.md)
 - [`stop-waiting` on a disk that was put back from an image loses writes (open)](bug-stop-waiting-on-an-image.md)
+- [A lease woke from a suspend as young as it had fallen asleep](bug-suspend-stops-the-clock.md)
 - [Each takeover added the other source's sequence to the count](bug-takeovers-overflow.md)
 - [A token's distant dates overflowed](bug-token-dates-overflow.md)
 - [A token for another service was accepted](bug-token-for-another-service.md)
+- [A WHEP redirect showed the token in its URL](bug-token-in-a-redirect.md)
 - [A tunnelled speaker kept both lanes on one door](bug-tunnels-share-a-door.md)
+- [One lost host took both lanes of a tunnelled speaker](bug-tunnels-share-a-host.md)
+- [A restarted twin followed the backup](bug-twin-follows-the-backup.md)
 - [An RTP twin that lost a packet before a pause played the next one again](bug-twin-repeats-a-frame.md)
 - [One participant hears in two cells, and is counted twice (open)](bug-two-devices-in-two-cells.md)
 - [Two members of three wait for the third](bug-two-of-three-wait.md)
