@@ -163,13 +163,7 @@ public final class RandomLosses {
                         kind == Kind.SEEN ? 1 : dice.whole(1, 3),
                         listeners,
                         (churn ? "stay_s = [3, 40]\n" : "") + (handoffs ? TURNS : ""),
-                        silence());
-    }
-
-    /** A new holder talks through the script's pauses, in which the judge would not allow for a listener's own link. */
-    private String silence() {
-        String drawn = dice.oneOf("none", "none", "dtx", "nothing");
-        return handoffs ? "none" : drawn;
+                        dice.oneOf("none", "none", "dtx", "nothing"));
     }
 
     private String links() {
