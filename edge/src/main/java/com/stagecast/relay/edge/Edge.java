@@ -102,6 +102,11 @@ public final class Edge implements Signalling.Openers {
         return routes;
     }
 
+    /** The sessions that requests can name. */
+    public Resources resources() {
+        return resources;
+    }
+
     @Override
     public void play(String token, Description offer, Client client) {
         playback.play(token, offer, client);

@@ -75,7 +75,7 @@ public final class Registrations {
             registration.end(null, 0);
             return;
         }
-        port.register(line.ssrc(), line.credential(), new Client() {
+        port.restore(line.ssrc(), line.credential(), () -> registration.ended, new Client() {
             private boolean opened;
 
             @Override

@@ -15,6 +15,7 @@ import com.stagecast.relay.sdk.speak.Aired;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -132,27 +133,52 @@ public final class RtpPort implements Machine {
     /** Takes packets with this SSRC as the token's speaker. An SSRC that is somebody else's gives {@code REPLACED}. */
     public void register(int ssrc, String token, Client client) {
         Caller caller = new Caller(client);
-        ingest.open(token, (1L << 32) | Integer.toUnsignedLong(ssrc), caller, source -> {
+        ingest.open(token, twinsOf(ssrc), caller, source -> {
             Input former = bySsrc.get(ssrc);
             if (former != null && !former.source.isSameSpeaker(source)) {
                 source.end(Reason.REPLACED, 0);
-                return;
+            } else {
+                Input input = take(ssrc, source, caller);
+                answerOnceWatched(caller, input, source.aired(), env.nowNs() + LONGEST_WATCH_NS);
             }
-            Input input = former != null ? former : new Input(source, caller, env);
-            if (former != null) {
-                // Until the brokers hear that the new source has audio, the old one must keep a backup out.
-                timers.after(RtpStream.STOPPED_NS, former.source::close);
-                former.replaceSource(source, caller);
-            }
-            input.heardNs = env.nowNs();
-            bySsrc.put(ssrc, input);
-            source.whenEnded(() -> {
-                if (input.source.equals(source)) {
-                    bySsrc.remove(ssrc, input);
-                }
-            });
-            answerOnceWatched(caller, input, source.aired(), env.nowNs() + LONGEST_WATCH_NS);
         });
+    }
+
+    /**
+     * The same for a registration of the node's former run. Any request is newer than that, so it gets {@code UNAVAILABLE}
+     * if one has taken the SSRC or withdrawn it by the time that the brokers answer.
+     */
+    void restore(int ssrc, String token, BooleanSupplier withdrawn, Client client) {
+        Caller caller = new Caller(client);
+        ingest.open(token, twinsOf(ssrc), caller, source -> {
+            if (withdrawn.getAsBoolean() || bySsrc.containsKey(ssrc)) {
+                source.end(Reason.UNAVAILABLE, 0);
+            } else {
+                caller.answer(take(ssrc, source, caller));
+            }
+        });
+    }
+
+    private static long twinsOf(int ssrc) {
+        return (1L << 32) | Integer.toUnsignedLong(ssrc);
+    }
+
+    private Input take(int ssrc, Source source, Caller caller) {
+        Input former = bySsrc.get(ssrc);
+        Input input = former != null ? former : new Input(source, caller, env);
+        if (former != null) {
+            // Until the brokers hear that the new source has audio, the old one must keep a backup out.
+            timers.after(RtpStream.STOPPED_NS, former.source::close);
+            former.replaceSource(source, caller);
+        }
+        input.heardNs = env.nowNs();
+        bySsrc.put(ssrc, input);
+        source.whenEnded(() -> {
+            if (input.source.equals(source)) {
+                bySsrc.remove(ssrc, input);
+            }
+        });
+        return input;
     }
 
     /**

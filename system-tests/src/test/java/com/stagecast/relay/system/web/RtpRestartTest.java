@@ -6,7 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +80,40 @@ class RtpRestartTest {
         studio.run(3000);
 
         assertThat(framesTaken()).isEqualTo(taken);
+    }
+
+    /** The restore is held up on its way to the brokers, so that the new registration gets there first. */
+    @Test
+    void isHeardIfItIsDeletedAndRegisteredAgainWhileItIsBeingRestored() throws IOException {
+        Session restoring = restartWithTheRestoreHeldUp();
+
+        restoring.close();
+        encoder.register();
+        studio.run(300);
+        studio.lost = (_, _) -> false;
+        studio.run(4000);
+
+        assertThat(encoder.ended).isNull();
+        assertThat(studio.gapMsSince(studio.now() - 1000 * MS)).isLessThan(100);
+    }
+
+    /** Returns the registration as a request finds it, by the name that the former run gave it. */
+    private Session restartWithTheRestoreHeldUp() throws IOException {
+        String name = studio.edges.on(encoder.node).resources().add(encoder.registration, "").name();
+        studio.edges.kill(encoder.node);
+        Set<Address> brokers = studio.nodes(Role.BROKER).stream()
+                .map(node -> node.addressOf(Role.BROKER))
+                .collect(Collectors.toSet());
+        List<Address> dialled = new ArrayList<>();
+        studio.lost = (from, to) -> {
+            if (brokers.contains(to) && from.host().equals(encoder.node.address().host()) && dialled.isEmpty()) {
+                dialled.add(from);
+            }
+            return dialled.contains(from);
+        };
+        studio.edges.start(encoder.node);
+        assertThat(studio.cluster.world().runUntil(() -> !dialled.isEmpty(), 3000 * MS)).isTrue();
+        return studio.edges.on(encoder.node).resources().find(name).session();
     }
 
     private long framesTaken() {
