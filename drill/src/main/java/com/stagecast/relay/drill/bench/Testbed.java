@@ -187,6 +187,7 @@ final class Testbed implements AutoCloseable {
         VoiceTuning cheapest = new VoiceTuning(trial.hasBystanders() ? 4 : 3, VoiceTuning.AUTO, "");
         return new ClusterFile(layout.nodes().stream()
                 .map(node -> NodeConfig.of(node).with(node.name().equals(SERVER) ? trial.tuning() : cheapest))
+                .map(node -> node.withMetricsAt(node.addressOf(NodeConfig.Service.METRICS)))
                 .toList());
     }
 }

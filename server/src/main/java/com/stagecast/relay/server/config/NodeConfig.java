@@ -68,6 +68,10 @@ public record NodeConfig(
         return new NodeConfig(newNode, bind, hostNames, tuning, edge, metrics);
     }
 
+    public NodeConfig withMetricsAt(Address address) {
+        return new NodeConfig(node, bind, hostNames, tuning, edge, address);
+    }
+
     public String name() {
         return node.name();
     }

@@ -8,7 +8,6 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,15 +68,15 @@ final class Health {
         return new Routes()
                 .add("GET", "/livez", request -> verdict(failing(liveness)).now())
                 .add("GET", "/readyz", request -> verdict(whyNotReady()).now())
-                .add(
-                        "GET",
-                        "/metrics",
-                        request -> metrics(config, request.remote()).now());
+                .add("GET", "/metrics", request -> metrics(config).now());
     }
 
-    /** They have no login, so they are kept from the internet unless the operator has said where to serve them. */
-    Response metrics(NodeConfig config, InetSocketAddress caller) {
-        if (config.metrics() == null && !OwnNetworks.include(caller, List.of(config.advertisedIp(), config.bind()))) {
+    /**
+     * They have no login, and a caller's address proves nothing behind a proxy or a NAT. So a port that listeners may reach
+     * has them only if the operator has chosen it.
+     */
+    private Response metrics(NodeConfig config) {
+        if (config.metrics() == null && !config.bind().isLoopbackAddress()) {
             return refusal();
         }
         measureProcess();
@@ -88,7 +87,7 @@ final class Health {
     private Response refusal() {
         return Response.text(
                 403,
-                "# Metrics are for private networks. To serve them to others, set metrics_address.\n"
+                "# Metrics have no login. Set metrics_address to an address that only your monitoring reaches.\n"
                         + "stagecast_key_serial{} "
                         + keyCounters().get("key_serial").value() + ".0\n");
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import java.net.InetAddress;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -40,16 +39,6 @@ class ClusterFileTest {
         assertThat(file.node("one").bindOf(Role.BROKER)).hasToString("0.0.0.0:7402");
         assertThat(file.node("one").url(NodeConfig.Service.API)).isEqualTo("https://relay.example.com:7402");
         assertThat(file.node("two").bind()).isEqualTo(InetAddress.ofLiteral("2001:db8::7"));
-    }
-
-    @Test
-    @KnownIssue("where metrics listen, with no login")
-    void keepsMetricsOffThePublicAddressByDefault() {
-        NodeConfig node = ClusterFile.parse(FILE).node("two");
-
-        assertThat(node.bindOf(NodeConfig.Service.METRICS).getAddress())
-                .as("where metrics listen, with no login")
-                .isNotEqualTo(node.advertisedIp());
     }
 
     @Test

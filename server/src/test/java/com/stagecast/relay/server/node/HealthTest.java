@@ -1,13 +1,16 @@
 package com.stagecast.relay.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.host.http.HttpServer;
+import com.stagecast.relay.host.http.Routes;
+import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.server.config.ClusterFile;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import org.junit.jupiter.api.Test;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,33 +30,56 @@ class HealthTest {
             metrics_address = "203.0.113.8:9000"
             cell = "west"
             lane = "b"
+
+            [[node]]
+            name = "mapped"
+            roles = ["voice"]
+            address = "203.0.113.9:7400"
+            bind = "0.0.0.0"
+            cell = "west"
+
+            [[node]]
+            name = "private"
+            roles = ["voice"]
+            address = "10.1.2.3:7400"
+            cell = "west"
+
+            [[node]]
+            name = "local"
+            roles = ["voice"]
+            address = "203.0.113.10:7400"
+            bind = "127.0.0.1"
+            cell = "west"
             """;
 
+    /** The caller is on loopback, as a proxy on the node's host is. */
     @ParameterizedTest
-    @ValueSource(strings = {"198.51.100.1", "172.32.0.1", "2001:db8::1"})
-    void keepsMetricsFromTheInternetByDefault(String caller) {
-        Response response = metrics("one", caller);
+    @ValueSource(strings = {"one", "mapped", "private"})
+    void showsNobodyItsMetricsOnAPortThatListenersMayReach(String node) throws Exception {
+        HttpResponse<String> response = get(node, "/metrics");
 
-        assertThat(response.status()).isEqualTo(403);
-        assertThat(new String(response.body(), UTF_8).lines().filter(line -> !line.startsWith("#")))
+        assertThat(response.statusCode()).isEqualTo(403);
+        assertThat(response.body().lines().filter(line -> !line.startsWith("#")))
                 .containsExactly("stagecast_key_serial{} 3.0");
+        assertThat(get(node, "/readyz").statusCode()).isEqualTo(200);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"127.0.0.1", "10.1.2.3", "172.31.0.1", "fd00::1", "::1", "203.0.113.7"})
-    void servesThemToItsOwnHostAndToPrivateNetworks(String caller) {
-        assertThat(metrics("one", caller).status()).isEqualTo(200);
+    @ValueSource(strings = {"two", "local"})
+    void servesThemWhereTheOperatorChoseAndOnLoopback(String node) throws Exception {
+        assertThat(get(node, "/metrics").body()).contains("stagecast_heap_used_bytes");
     }
 
-    @Test
-    void servesThemToAnybodyAtAnAddressThatTheOperatorChose() {
-        assertThat(metrics("two", "198.51.100.1").status()).isEqualTo(200);
-    }
-
-    private static Response metrics(String node, String caller) {
+    private static HttpResponse<String> get(String node, String path) throws Exception {
         Health health = new Health();
         health.keyCounters().get("key_serial").set(3);
-        return health.metrics(
-                ClusterFile.parse(FILE).node(node), new InetSocketAddress(InetAddress.ofLiteral(caller), 40_000));
+        Routes routes = health.routes(ClusterFile.parse(FILE).node(node));
+        try (HttpServer server = HttpServer.start(new InetSocketAddress("127.0.0.1", 0), null, routes, new Counters());
+                HttpClient client = HttpClient.newBuilder()
+                        .proxy(HttpClient.Builder.NO_PROXY)
+                        .build()) {
+            URI uri = URI.create("http://127.0.0.1:" + server.address().getPort() + path);
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        }
     }
 }

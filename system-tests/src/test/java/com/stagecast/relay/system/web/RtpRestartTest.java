@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,20 +99,27 @@ class RtpRestartTest {
 
     /** Returns the registration as a request finds it, by the name that the former run gave it. */
     private Session restartWithTheRestoreHeldUp() throws IOException {
-        String name = studio.edges.on(encoder.node).resources().add(encoder.registration, "").name();
+        String name = studio.edges
+                .on(encoder.node)
+                .resources()
+                .add(encoder.registration, "")
+                .name();
         studio.edges.kill(encoder.node);
         Set<Address> brokers = studio.nodes(Role.BROKER).stream()
                 .map(node -> node.addressOf(Role.BROKER))
                 .collect(Collectors.toSet());
         List<Address> dialled = new ArrayList<>();
         studio.lost = (from, to) -> {
-            if (brokers.contains(to) && from.host().equals(encoder.node.address().host()) && dialled.isEmpty()) {
+            if (brokers.contains(to)
+                    && from.host().equals(encoder.node.address().host())
+                    && dialled.isEmpty()) {
                 dialled.add(from);
             }
             return dialled.contains(from);
         };
         studio.edges.start(encoder.node);
-        assertThat(studio.cluster.world().runUntil(() -> !dialled.isEmpty(), 3000 * MS)).isTrue();
+        assertThat(studio.cluster.world().runUntil(() -> !dialled.isEmpty(), 3000 * MS))
+                .isTrue();
         return studio.edges.on(encoder.node).resources().find(name).session();
     }
 
