@@ -12,4 +12,4 @@
 
 **Cost.** Beyond 4,096 such fences, a revocation waits for older ones.
 
-**Test.** `RecoveryTest.passesTheFencesOfManyRoomsWithoutAskingAboutEach`, `passesMoreOvertakenNoticesThanItRunsAtOnce`.
+**Test.** `RecoveryTest.passesTheFencesOfManyRoomsWithoutAskingAboutEach`, `passesMoreOvertakenNoticesThanItRunsAtOnce`. `tools/model/queue.pml` tries every order of five fences.
