@@ -10,12 +10,16 @@
 Such a broker may still not hear the successor, as after its restart. So an application now sets `defers` too, while the other broker refuses it or has yet to answer, and is not raised meanwhile. An older SDK does not, and keeps that case.
 
 A second model-run test then found two more ways in. If the successor was away for over 5 s, nothing kept the old one out; and an old one that only one broker refused never ended, and won when that broker restarted.
-So a broker now remembers which applications it has seen replaced, and the SDK ends when either broker has said `REPLACED` for 1.5 s.
+So a broker now remembers the newest application, and the SDK ends when either broker has said `REPLACED` for 1.5 s.
 
-**Still open.** The old one wins if no broker that it reaches has seen the successor or hears it, as when both have restarted while the successor is away.
+That memory went with a restart. If the successor was away then or later, the lane's bookmark even raised the old one above it. So a bookmark now names the newest application and its base, also while an encoder covers,
+and a broker refuses any other application whose base is lower. A new one that was numbered too low looks the same, except to a broker that it came to without a base in the present tenure of the slot: that one raises it.
+A new broker may leave a bookmark before it has heard the last, so the registry and the broker keep the newest application of both.
 
-**Rejected, and not built.** Refusing for good whoever is below another application's bookmark: a new source that a slow clock numbered low looks the same.
+**Limits.** A bookmark is of frames. If the successor has not been heard under the present grant and both brokers restart, the old one is heard until the successor is back, which then wins.
+A new application is refused wrongly, until it is opened again, if one broker numbers it below the last while the other cannot be reached, and either lacks the bookmark. That takes a cluster clock that has gone back, or bases that ran ahead of it.
 
 **Cost.** A replaced application no longer comes back on air when its successor has gone. An application that has lost both brokers, and must be raised above an encoder that covered for it, waits for the second broker's answer or 300 ms.
+A bookmark is up to 17 bytes longer, on the wire and in the registry's log and snapshot. No release has stored one. Not measured.
 
-**Test.** `ReplacedSourceTest`, whose test of both restarts is expected to fail.
+**Test.** `ReplacedSourceTest`.

@@ -29,6 +29,9 @@ public final class ClusterClock {
     /** By node, since the roles of one share a clock. */
     private final Map<String, Reading> readings = new HashMap<>();
 
+    /** What bridges tell a broker that has yet to hear the registry. It goes no further, since a cell may lie. */
+    private final Map<String, Long> hearsayMs = new HashMap<>();
+
     private long offsetMs;
     private boolean known;
 
@@ -44,6 +47,16 @@ public final class ClusterClock {
     /** Unix time. It is this host's own until anything better is known. */
     public long nowMs() {
         return known ? monotonicMs() + offsetMs : env.wallMs();
+    }
+
+    /** The same, but until anything better is known it is no later than most cells say. */
+    public long cautiousMs() {
+        if (known || hearsayMs.isEmpty()) {
+            return nowMs();
+        }
+        long[] all =
+                hearsayMs.values().stream().mapToLong(each -> each).sorted().toArray();
+        return Math.min(nowMs(), monotonicMs() + all[all.length / 2]);
     }
 
     /** What this host's wall clock will show at a time of this clock. */
@@ -62,11 +75,16 @@ public final class ClusterClock {
         boolean counts = role == Role.REGISTRY
                 ? !from.node().equals(self)
                 : from.role() != role && Topology.follows(role, from.role());
-        if (counts && toldMs != UNKNOWN && env.nowNs() - askedNs < Link.DOWN_AFTER_NS) {
+        if (toldMs == UNKNOWN || env.nowNs() - askedNs >= Link.DOWN_AFTER_NS) {
+            return;
+        }
+        if (counts) {
             readings.put(from.node(), new Reading(from, toldMs - monotonicMs()));
             if (!known) {
                 settle();
             }
+        } else if (!known && role == Role.BROKER && from.role() == Role.BRIDGE) {
+            hearsayMs.put(from.cell(), toldMs - monotonicMs());
         }
     }
 

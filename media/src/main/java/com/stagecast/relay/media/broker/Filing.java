@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 
 /** Keeps a broker's bookmarks and the registry's in step, for the rooms whose holder is here. No frame waits for it. */
 final class Filing {
+    static final long NO_TENURE = -1;
+
     private static final long AGAIN_NS = 100 * Timing.MS;
 
     /** Bounds what a registry with no leader is sent. */
@@ -77,7 +79,7 @@ final class Filing {
         }
         if (!unsent.isEmpty()) {
             FiledBookmark.send(
-                    unsent.longStream().mapToObj(this::own),
+                    unsent.longStream().mapToObj(room -> bookmarks.of(room).unsealed(room)),
                     message -> mesh.links(Role.REGISTRY).forEach(member -> member.send(message)));
             unsent.clear();
         }
@@ -111,13 +113,13 @@ final class Filing {
 
     /** A deposed broker must learn nothing of its successor's sources, or it would raise a replaced one above them. */
     boolean carries(long id) {
-        Room room = mesh.catalog().room(id);
-        Node broker = room == null ? null : mesh.catalog().broker(room, self.lane());
-        return broker != null && broker.name().equals(self.name());
+        return tenure(id) != NO_TENURE;
     }
 
-    private FiledBookmark own(long room) {
-        Bookmark ours = bookmarks.of(room);
-        return new FiledBookmark(room, ours.grant(), ours.sequence(), ours.source(), ours.base());
+    /** The epoch in which this broker holds the room's slot. */
+    long tenure(long id) {
+        Room room = mesh.catalog().room(id);
+        Slot slot = room == null ? null : mesh.catalog().slot(room.slot(self.lane()));
+        return slot != null && slot.broker().equals(self.name()) ? slot.epoch() : NO_TENURE;
     }
 }

@@ -1,12 +1,11 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.fence.Application;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,8 +18,6 @@ import java.util.List;
 final class Microphone {
     /** A source that has sent nothing for this long, not even a ping, no longer keeps another out. */
     private static final long DEAD_AFTER_NS = 300 * Timing.MS;
-
-    private static final int MAX_APPLICATIONS = 16;
 
     final long room;
     final String speaker;
@@ -40,8 +37,11 @@ final class Microphone {
     private final Numbering numbering;
     private final ReplayWindow admitted = new ReplayWindow();
 
-    /** The sources that have been live here and do not yield, oldest first. Each was replaced by the next. */
-    private final LongList applications = new LongArrayList(1);
+    /** The newest that has been live here, or at an earlier broker of this lane. */
+    private Application application = Application.NONE;
+
+    /** The tenure in which that one came here without a base. It is then newer than any that a predecessor knew. */
+    private long applicationBeganIn = Filing.NO_TENURE;
 
     private boolean hasSource;
     private long source;
@@ -73,6 +73,7 @@ final class Microphone {
      */
     void claim(Connection connection, long itsBase, boolean mayRaise, long nowNs) {
         connection.shownBase = itsBase;
+        recall();
         if (!isLive(connection)) {
             long used = Math.max(base, highest());
             if (connection.defers || isKeptOut(connection, nowNs) || (itsBase != 0 && itsBase <= used && !mayRaise)) {
@@ -80,9 +81,6 @@ final class Microphone {
             }
             hasSource = true;
             source = connection.hello.source();
-            if (!connection.hello.yields()) {
-                rememberApplication();
-            }
             knowsCount = itsBase <= used;
             base = itsBase > used ? itsBase : numbering.baseAbove(used);
         } else if (itsBase == 0 && !knowsCount) {
@@ -90,13 +88,22 @@ final class Microphone {
             base = numbering.baseAbove(Math.max(base, highest()));
         }
         base = Math.max(base, itsBase);
+        if (!connection.hello.yields()) {
+            if (itsBase == 0 || source != application.source()) {
+                applicationBeganIn = itsBase == 0 ? numbering.tenure(room) : Filing.NO_TENURE;
+            }
+            application = new Application(source, base);
+        }
     }
 
-    private void rememberApplication() {
-        applications.rem(source);
-        applications.add(source);
-        if (applications.size() > MAX_APPLICATIONS) {
-            applications.removeLong(0);
+    /** Takes the bookmark's word for a later application than any that has been here, and lets go of the one that it replaced. */
+    void recall() {
+        Application named = numbering.applicationOf(room, speaker);
+        boolean beganHere = applicationBeganIn != Filing.NO_TENURE && applicationBeganIn == numbering.tenure(room);
+        if (named.isAfter(application) && named.source() != application.source() && !beganHere) {
+            hasSource &= source != application.source();
+            application = named;
+            applicationBeganIn = Filing.NO_TENURE;
         }
     }
 
@@ -108,8 +115,10 @@ final class Microphone {
 
     /** That holds while its successor is away. A higher base says that the other broker saw them in the other order. */
     private boolean wasReplaced(Connection claimant) {
-        int place = claimant.hello.yields() ? -1 : applications.indexOf(claimant.hello.source());
-        return place >= 0 && place < applications.size() - 1 && claimant.shownBase != 0 && claimant.shownBase <= base;
+        return !claimant.hello.yields()
+                && claimant.hello.source() != application.source()
+                && claimant.shownBase != 0
+                && claimant.shownBase <= application.base();
     }
 
     /**
@@ -136,6 +145,9 @@ final class Microphone {
     long baseFor(long grant, boolean mayRaise) {
         knowsCount &= numbering.carries(room);
         base = grant == 0 || !mayRaise ? base : numbering.clearOfEarlier(room, grant, source, base);
+        if (source == application.source() && base > application.base()) {
+            application = new Application(source, base);
+        }
         return base;
     }
 
@@ -172,7 +184,7 @@ final class Microphone {
         knowsCount = true;
         wasShed = false;
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
-        numbering.onAdmitted(room, frame, source, base);
+        numbering.onAdmitted(room, frame, source, base, application);
         bytesSinceRoll += frame.payloadBytes();
     }
 

@@ -1,6 +1,9 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.fence.Application;
+import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.Bookmark;
 import com.stagecast.relay.media.stream.Bookmarks;
@@ -24,7 +27,7 @@ final class Numbering {
     /** The same holds for the registry's, each of which costs a write. */
     private static final long FILE_EVERY = BASE_STEP / 4;
 
-    /** Bases also follow the wall clock, which is all that is left if every bookmark is lost. */
+    /** Bases also follow the cluster's clock, which is all that is left if every bookmark is lost. One host's may be fast. */
     private static final long BASE_PER_MS = 1024;
 
     /** Leaves half of all sequences, however fast that clock is. */
@@ -33,22 +36,34 @@ final class Numbering {
     final Bookmarks bookmarks;
 
     private final NodeContext context;
+    private final Mesh mesh;
     private final Filing filing;
 
     Numbering(NodeContext context, Mesh mesh) {
         this.context = context;
+        this.mesh = mesh;
         bookmarks = new Bookmarks(mesh, this::isGenuine);
-        filing = new Filing(
-                mesh,
-                context.self(),
-                bookmarks,
-                FILE_EVERY,
-                filed -> leave(filed.room(), filed.grant(), filed.sequence(), filed.source(), filed.base()));
+        filing = new Filing(mesh, context.self(), bookmarks, FILE_EVERY, this::leave);
     }
 
     /** Whether this broker holds the room's slot. */
     boolean carries(long room) {
         return filing.carries(room);
+    }
+
+    /** See {@link Filing#tenure}. */
+    long tenure(long room) {
+        return filing.tenure(room);
+    }
+
+    /** The newest that the bookmark names, if that is this speaker's. */
+    Application applicationOf(long id, String speaker) {
+        Room room = mesh.catalog().room(id);
+        Bookmark last = bookmarks.of(id);
+        boolean isTheirs = room != null
+                && room.floor().grant() == last.grant()
+                && room.floor().speaker().equals(speaker);
+        return isTheirs ? last.application() : Application.NONE;
     }
 
     long onTick() {
@@ -57,7 +72,7 @@ final class Numbering {
 
     /** One lane's bases are even and the other's odd, so two sources never get the same, and one is always the newer. */
     long baseAbove(long used) {
-        long base = Math.max(used + BASE_STEP, Math.min(context.env().wallMs(), LATEST_MS) * BASE_PER_MS);
+        long base = Math.max(used + BASE_STEP, Math.min(mesh.clock().cautiousMs(), LATEST_MS) * BASE_PER_MS);
         return base + ((base ^ context.self().lane().ordinal()) & 1);
     }
 
@@ -73,28 +88,31 @@ final class Numbering {
                 : baseAbove(last.sequence());
     }
 
-    void onAdmitted(long room, FrameHead frame, long source, long base) {
+    void onAdmitted(long room, FrameHead frame, long source, long base, Application application) {
         Bookmark last = bookmarks.of(room);
         if (frame.grant() > last.grant()
                 || (frame.grant() == last.grant() && frame.sequence() >= last.sequence() + BOOKMARK_EVERY)) {
-            leave(room, frame.grant(), frame.sequence(), source, base);
+            leave(new FiledBookmark(room, frame.grant(), frame.sequence(), source, base, application));
         }
     }
 
-    private void leave(long room, long grant, long sequence, long source, long base) {
-        byte[] seal = seal(context.coreKey(), room, grant, sequence, source, base);
-        bookmarks.offer(room, new Bookmark(grant, sequence, source, base, seal));
+    private void leave(FiledBookmark news) {
+        FiledBookmark all = bookmarks.of(news.room()).unsealed(news.room()).and(news);
+        byte[] seal = seal(context.coreKey(), all);
+        bookmarks.offer(
+                all.room(),
+                new Bookmark(all.grant(), all.sequence(), all.source(), all.base(), all.application(), seal));
     }
 
     private boolean isGenuine(long room, Bookmark shown) {
         return context.keys().coreKeys().stream()
-                .map(key -> seal(key, room, shown.grant(), shown.sequence(), shown.source(), shown.base()))
+                .map(key -> seal(key, shown.unsealed(room)))
                 .anyMatch(seal -> MessageDigest.isEqual(seal, shown.seal()));
     }
 
-    private static byte[] seal(byte[] coreKey, long... fields) {
+    private static byte[] seal(byte[] coreKey, FiledBookmark bookmark) {
         Writer body = new Writer();
-        Arrays.stream(fields).forEach(body::u64);
+        FiledBookmark.write(body, bookmark);
         return Arrays.copyOf(Keys.derive(coreKey, "bookmark", body.toBytes()), Bookmark.SEAL_BYTES);
     }
 }

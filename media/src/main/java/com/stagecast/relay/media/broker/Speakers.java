@@ -349,6 +349,7 @@ final class Speakers implements Guests {
         if (lease.isRenewedSince(connection.openedNs)) {
             connection.confirmRoom();
         }
+        microphone.recall();
         microphone.wasToldOfFloor |= airtime.concerns(room, microphone.speaker);
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(

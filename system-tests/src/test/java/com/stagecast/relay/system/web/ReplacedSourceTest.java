@@ -7,8 +7,8 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -55,24 +55,57 @@ class ReplacedSourceTest {
 
     @Test
     void staysOutWhileTheNewOneIsAwayForLong() {
-        BiPredicate<Address, Address> away =
-                (from, to) -> from.equals(current.device.address()) || to.equals(current.device.address());
-        studio.lost = studio.lost.or(away);
+        studio.lost = studio.lost.or(this::isTheNewOnes);
         studio.run(6500);
 
-        assertStaysOutAfter(away);
+        assertStaysOutAfter(this::isTheNewOnes);
     }
 
     @Test
-    @KnownIssue("the newer one's end")
     void staysOutEvenIfBothBrokersRestartWhileTheNewOneIsAway() {
-        BiPredicate<Address, Address> away =
-                (from, to) -> from.equals(current.device.address()) || to.equals(current.device.address());
-        studio.lost = studio.lost.or(away);
+        studio.lost = studio.lost.or(this::isTheNewOnes);
         studio.restart(studio.nodes(Role.BROKER));
         studio.run(4000);
 
-        assertStaysOutAfter(away);
+        assertStaysOutAfter(this::isTheNewOnes);
+    }
+
+    @Test
+    void staysOutIfTheyRestartWithTheRegistryDown() {
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        studio.lost = studio.lost.or(this::isTheNewOnes);
+        restartBrokersInTurn();
+
+        assertStaysOutAfter(this::isTheNewOnes);
+    }
+
+    @Test
+    void staysOutIfEveryNodeRestartsWhileTheNewOneIsAway() {
+        studio.lost = studio.lost.or(this::isTheNewOnes);
+        studio.restart(studio.cluster.layout().nodes());
+        studio.run(15_000);
+
+        assertStaysOutAfter(this::isTheNewOnes);
+    }
+
+    @Test
+    void staysOutIfBothBrokersRestartedBeforeTheNewOneWentAway() {
+        restartBrokersInTurn();
+        studio.lost = studio.lost.or(this::isTheNewOnes);
+        studio.run(6500);
+
+        assertStaysOutAfter(this::isTheNewOnes);
+    }
+
+    @Test
+    void staysOutIfAnEncoderCoversForTheNewOneThroughTheRestarts() {
+        studio.new Encoder('B', 1, 2);
+        studio.lost = studio.lost.or(this::isTheNewOnes);
+        studio.run(1000);
+        restartBrokersInTurn();
+        restartBrokersInTurn();
+
+        assertStaysOutAfter(this::isTheNewOnes, "NB");
     }
 
     @Test
@@ -88,6 +121,10 @@ class ReplacedSourceTest {
     }
 
     private void assertStaysOutAfter(BiPredicate<Address, Address> lostAtFirst) {
+        assertStaysOutAfter(lostAtFirst, "N");
+    }
+
+    private void assertStaysOutAfter(BiPredicate<Address, Address> lostAtFirst, String heard) {
         studio.lost = lostAtFirst;
         studio.run(2500);
         studio.lost = (_, _) -> false;
@@ -95,7 +132,19 @@ class ReplacedSourceTest {
 
         assertThat(current.ended).as("the newer one's end").isNull();
         assertThat(old.ended).isEqualTo(Reason.REPLACED);
-        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("N");
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo(heard);
+        assertThat(studio.sourcesSince(studio.now() - Timing.SECOND)).isEqualTo("N");
+    }
+
+    private void restartBrokersInTurn() {
+        for (Node each : studio.nodes(Role.BROKER)) {
+            studio.restart(List.of(each));
+            studio.run(2000);
+        }
+    }
+
+    private boolean isTheNewOnes(Address from, Address to) {
+        return from.equals(current.device.address()) || to.equals(current.device.address());
     }
 
     private boolean isTheBroker(Address address) {

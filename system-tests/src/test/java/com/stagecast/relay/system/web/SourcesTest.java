@@ -94,15 +94,36 @@ class SourcesTest {
     }
 
     @Test
-    @KnownIssue("the new source's gap")
     void theHolderIsHeardEvenIfTheRegistryWasDownWhileTheClockWasFast() {
         studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        speakThroughAFastClock(SpeakerOptions.DEFAULT);
+        restartTheRestAndThenTheRegistry();
+
+        assertANewSourceIsHeard();
+    }
+
+    @Test
+    void orIfABrokerStartedWithThatClockWhileTheRegistryWasDown() {
+        Node broker = studio.broker(Lane.A);
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        studio.restart(List.of(broker));
+        studio.cluster.node(broker.name()).process().stepWallClock(HOUR_MS / 2);
+        studio.run(3000);
+        Studio.App before = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(2000);
+        before.device.kill();
+        studio.cluster.node(broker.name()).process().stepWallClock(-HOUR_MS / 2);
+        restartTheRestAndThenTheRegistry();
+
+        assertANewSourceIsHeard();
+    }
+
+    @Test
+    @KnownIssue("the new source's gap")
+    void orIfItsCountRanAheadOfTheClockWhileTheRegistryWasDown() {
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
         speakThroughAFastClock();
-        studio.cluster.layout().nodes().stream()
-                .filter(node -> !node.has(Role.REGISTRY))
-                .forEach(studio.cluster.fleet()::kill);
-        studio.cluster.layout().nodes().forEach(studio.cluster.fleet()::start);
-        studio.run(15_000);
+        restartTheRestAndThenTheRegistry();
 
         assertANewSourceIsHeard();
     }
@@ -306,9 +327,22 @@ class SourcesTest {
         assertThat(studio.framesOf(encoder.name)).isEqualTo(encoder.sent);
     }
 
+    private void restartTheRestAndThenTheRegistry() {
+        studio.cluster.layout().nodes().stream()
+                .filter(node -> !node.has(Role.REGISTRY))
+                .forEach(studio.cluster.fleet()::kill);
+        studio.cluster.layout().nodes().forEach(studio.cluster.fleet()::start);
+        studio.run(15_000);
+    }
+
+    /** Its count is over an hour ahead of any clock too, so that only a bookmark gets the next source heard. */
     private void speakThroughAFastClock() {
+        speakThroughAFastClock(SpeakerOptions.startingNearWrap());
+    }
+
+    private void speakThroughAFastClock(SpeakerOptions options) {
         studio.cluster.node(studio.broker(Lane.A).name()).process().stepWallClock(HOUR_MS / 2);
-        Studio.App before = studio.new App('O', SpeakerOptions.DEFAULT);
+        Studio.App before = studio.new App('O', options);
         studio.run(2000);
         before.device.kill();
         studio.cluster.node(studio.broker(Lane.A).name()).process().stepWallClock(-HOUR_MS / 2);

@@ -25,12 +25,13 @@ public final class FiledBookmarks {
     }
 
     public boolean lacks(Lane lane, FiledBookmark bookmark) {
-        return catalog.room(bookmark.room()) != null && bookmark.isAfter(of(lane, bookmark.room()));
+        FiledBookmark filed = of(lane, bookmark.room());
+        return catalog.room(bookmark.room()) != null && !filed.and(bookmark).equals(filed);
     }
 
     void file(Lane lane, FiledBookmark bookmark) {
         if (lacks(lane, bookmark)) {
-            byLane.get(lane.ordinal()).put(bookmark.room(), bookmark);
+            byLane.get(lane.ordinal()).merge(bookmark.room(), bookmark, FiledBookmark::and);
         }
     }
 

@@ -19,6 +19,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.Application;
 import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -107,8 +108,11 @@ class RegistryStateTest {
     @Test
     void keepsEachLanesNewestBookmarkAcrossASnapshotUntilTheRoomEnds() throws IOException {
         long room = giveNotice().roomId();
-        FiledBookmark newest = new FiledBookmark(room, 2, 5, -1, 3);
-        apply(new Command.File(Lane.B, newest), new Command.File(Lane.B, new FiledBookmark(room, 1, 9, 1, 8)));
+        FiledBookmark newest = new FiledBookmark(room, 2, 5, -1, 3, new Application(7, 2));
+        apply(
+                new Command.File(Lane.B, new FiledBookmark(room, 2, 5, -1, 3, Application.NONE)),
+                new Command.File(Lane.B, new FiledBookmark(room, 2, 4, 7, 2, new Application(7, 2))),
+                new Command.File(Lane.B, new FiledBookmark(room, 1, 9, 1, 8, new Application(1, 8))));
 
         state = restored(bytesOf(state.snapshot()));
 
