@@ -8,6 +8,8 @@
 
 **Fix.** A broker goes to the first free host that has no bridge of the other lane. The same loss then cost 74 ms.
 
-**Cost.** None. A cluster that was laid out before keeps its layout, so the changelog has the step that mends it. A file that is edited by hand is not checked.
+A file that is edited by hand could do the same, so `keys issue` refuses one in which a machine's loss takes both lanes from voice servers elsewhere. Nodes still start with it, or an upgrade would stop them.
 
-**Test.** `HostPlanTest.noHostIsOnBothLanes`.
+**Cost.** A cluster that was laid out before keeps its layout, and needs `keys issue --force` until it is mended. The changelog has the step.
+
+**Tests.** `HostPlanTest.noHostIsOnBothLanes`, `KeysCommandTest.issuesNoKeysForAFileWithBothLanesOnOneMachineUnlessForced`.

@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,10 +65,30 @@ class KeysCommandTest {
         assertThat(dir.keyHistory().serial()).isZero();
     }
 
-    private Process keys(String command, String argument) throws IOException {
+    @Test
+    void issuesNoKeysForAFileWithBothLanesOnOneMachineUnlessForced() throws Exception {
+        InetAddress first = InetAddress.ofLiteral("192.0.2.1");
+        InetAddress second = InetAddress.ofLiteral("192.0.2.2");
+        Layout layout = new Layout(7400, 10)
+                .add("one", first, "west", Lane.A, false, List.of(Role.values()))
+                .add("bridge", second, "west", Lane.B, false, List.of(Role.BRIDGE, Role.VOICE))
+                .add("broker", first, "", Lane.B, false, List.of(Role.BROKER));
+        Files.writeString(dir.clusterFile(), ClusterFile.of(layout.nodes()).toToml());
+
+        Process refused = keys("issue");
+
+        assertThat(refused.waitFor()).isNotZero();
+        assertThat(refused.getErrorStream()).asString(UTF_8).contains("192.0.2.1", "west", "--force");
+        assertThat(dir.keys("broker").folder()).doesNotExist();
+        assertThat(keys("issue", "--force").waitFor()).isZero();
+    }
+
+    private Process keys(String... arguments) throws IOException {
         return Jvm.LIGHT
                 .running(Main.class)
-                .builder("keys", command, argument, "--dir", folder.toString())
+                .builder(Stream.of(List.of("keys"), List.of(arguments), List.of("--dir", folder.toString()))
+                        .flatMap(List::stream)
+                        .toArray(String[]::new))
                 .start();
     }
 }

@@ -11,6 +11,7 @@ import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.log.ReplicatedLog;
@@ -44,6 +45,7 @@ public final class RoomServer implements Machine, CellRecords {
     private static final long ERAS = 1L << 40;
 
     private final Env env;
+    private final String cell;
     private final Mesh mesh;
     private final Uplink uplink;
     private final Directory directory;
@@ -62,6 +64,7 @@ public final class RoomServer implements Machine, CellRecords {
 
     public RoomServer(NodeContext context, ReplicatedLog.Opener opener) {
         env = context.env();
+        cell = context.self().cell();
         mesh = new Mesh(context, Role.DIRECTORY);
         uplink = new Uplink(context, mesh, this);
         directory = new Directory(new Directory.Watcher() {
@@ -183,6 +186,14 @@ public final class RoomServer implements Machine, CellRecords {
     public List<Server> servers() {
         return directory.listenersByServer().entrySet().stream()
                 .map(each -> new Server(each.getKey(), each.getValue(), lookout.vitals(each.getKey())))
+                .toList();
+    }
+
+    @Override
+    public List<String> members() {
+        return catalog().nodes(Role.DIRECTORY, cell).stream()
+                .map(Node::name)
+                .filter(name -> !log.fellows().lacks(name))
                 .toList();
     }
 

@@ -8,10 +8,14 @@ import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.ClusterClock;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +46,7 @@ final class Judge {
 
     Judge(
             Env env,
-            ClusterClock clock,
+            Mesh mesh,
             RegistryState state,
             CellSurvey survey,
             Voters voters,
@@ -50,14 +54,14 @@ final class Judge {
             Franchise franchise,
             Warden warden) {
         this.env = env;
-        this.clock = clock;
+        this.clock = mesh.clock();
         this.state = state;
         this.catalog = state.catalog();
         this.survey = survey;
         this.voters = voters;
         this.rolls = rolls;
         this.franchise = franchise;
-        removals = new RemovalRules(catalog, voters, rolls, warden);
+        removals = new RemovalRules(mesh, voters, rolls, warden);
     }
 
     static boolean judges(Write<?> write) {
@@ -106,6 +110,7 @@ final class Judge {
     /** The cells are asked once, or of many drains that are sent together the last would never have its turn. */
     private final class Withdrawal implements Inquiry {
         private final Write<?> write;
+        private Map<String, List<String>> groups = Map.of();
         private @Nullable Verdict verdict;
 
         Withdrawal(Write<?> write) {
@@ -133,16 +138,28 @@ final class Judge {
         }
 
         private Consumer<CellSurvey.Replies<List<Server>>> onServers(Predicate<Room> isLive, Consumer<Verdict> done) {
-            return replies -> {
+            return replies -> askForGroup(() -> {
                 verdict = () -> {
                     ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
                     franchise.check(write);
-                    removals.check(write, reports);
+                    removals.check(write, reports, groups);
                     new DrainRules(catalog, reports, isLive).check(write);
                     return catalog.version();
                 };
                 done.accept(verdict);
-            };
+            });
+        }
+
+        private void askForGroup(Runnable then) {
+            Node node = write instanceof Write.RemoveNode(String name) ? catalog.node(name) : null;
+            if (node == null || !node.has(Role.DIRECTORY)) {
+                then.run();
+                return;
+            }
+            survey.askFurther(Map.<String, Question<List<String>>>of(node.cell(), new Question.Members()), replies -> {
+                groups = replies.byCell();
+                then.run();
+            });
         }
     }
 }

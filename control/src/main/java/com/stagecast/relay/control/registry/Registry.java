@@ -86,7 +86,7 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
-        Judge judge = new Judge(env, mesh.clock(), state, survey, voters, rolls, franchise, warden);
+        Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
                 env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed(), state), this::offer);
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);

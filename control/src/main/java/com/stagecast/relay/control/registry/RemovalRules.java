@@ -6,8 +6,12 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses to remove nodes that are still needed. Unlike a drain, a removal takes every role of a node, and at once. Like
@@ -16,20 +20,26 @@ import java.util.List;
 final class RemovalRules {
     private static final int MIN_MEMBERS = 3;
 
+    private final Mesh mesh;
     private final Catalog catalog;
     private final Voters voters;
     private final Rolls rolls;
     private final Warden warden;
 
-    RemovalRules(Catalog catalog, Voters voters, Rolls rolls, Warden warden) {
-        this.catalog = catalog;
+    RemovalRules(Mesh mesh, Voters voters, Rolls rolls, Warden warden) {
+        this.mesh = mesh;
+        this.catalog = mesh.catalog();
         this.voters = voters;
         this.rolls = rolls;
         this.warden = warden;
     }
 
-    /** Throws {@link RefusedException}. */
-    void check(Write<?> write, ServerReports reports) {
+    /**
+     * Throws {@link RefusedException}.
+     *
+     * @param groups the members of each directory that has said who they are, by cell
+     */
+    void check(Write<?> write, ServerReports reports, Map<String, List<String>> groups) {
         List<Node> going = catalog.nodes().stream()
                 .filter(node -> switch (write) {
                     case Write.RemoveNode removal -> node.name().equals(removal.name());
@@ -44,7 +54,7 @@ final class RemovalRules {
                     case BROKER -> checkBroker(node, going);
                     case BRIDGE -> checkBridge(node, going);
                     case VOICE -> checkServer(node, reports);
-                    case DIRECTORY -> {}
+                    case DIRECTORY -> checkDirectory(node, going, groups.get(node.cell()));
                 }
             }
         }
@@ -70,14 +80,29 @@ final class RemovalRules {
     }
 
     private void checkBridge(Node bridge, List<Node> going) {
-        boolean feedsServers = catalog.nodes(Role.VOICE, bridge.cell()).stream()
-                .anyMatch(server -> !going.contains(server) && DrainRules.isOpen(catalog, server));
         boolean isLast = catalog.nodes(Role.BRIDGE, bridge.cell()).stream()
                 .noneMatch(other -> !going.contains(other) && isHeard(other));
-        if (feedsServers && isLast && isHeard(bridge)) {
+        if (keepsOpenServer(bridge.cell(), going) && isLast && isHeard(bridge)) {
             throw conflict(bridge.name() + " is the last bridge of its cell that works."
                     + " Repair another, or drain the cell first");
         }
+    }
+
+    private void checkDirectory(Node member, List<Node> going, @Nullable List<String> group) {
+        List<Node> working = catalog.nodes(Role.DIRECTORY, member.cell()).stream()
+                .filter(each -> group == null || group.contains(each.name()))
+                .filter(each -> mesh.link(each.name(), Role.DIRECTORY) instanceof Link link && link.isUp())
+                .toList();
+        if (keepsOpenServer(member.cell(), going) && working.equals(List.of(member))) {
+            throw conflict(
+                    member.name() + " is the last member of its cell's directory that works."
+                            + " Repair another, make its successor a member with `stagecast records set-members`, or drain the cell first");
+        }
+    }
+
+    private boolean keepsOpenServer(String cell, List<Node> going) {
+        return catalog.nodes(Role.VOICE, cell).stream()
+                .anyMatch(server -> !going.contains(server) && DrainRules.isOpen(catalog, server));
     }
 
     private void checkServer(Node server, ServerReports reports) {

@@ -56,6 +56,9 @@ public interface CellRecords {
 
     List<Server> servers();
 
+    /** The directory's nodes that both the catalog and its log list. */
+    List<String> members();
+
     /** A room's listed listeners in the order of {@link String#compareTo}, starting after a name. */
     List<Seat> listeners(long room, String after, int limit);
 

@@ -76,6 +76,19 @@ public sealed interface Question<R> {
         }
     }
 
+    /** Which of the directory's nodes in the catalog are members of its group. A newcomer is not, though it runs. */
+    record Members() implements Question<List<String>> {
+        @Override
+        public void writeReply(Writer out, List<String> reply) {
+            out.list(reply, Writer::text);
+        }
+
+        @Override
+        public List<String> readReply(Reader in) {
+            return bounded(in.list(Reader::text), name -> name);
+        }
+    }
+
     /** Which build each voice server and bridge runs, by its name. */
     record Builds() implements Question<Map<String, String>> {
         @Override
@@ -166,6 +179,7 @@ public sealed interface Question<R> {
             case Servers() -> out.u8(4);
             case Crowds(long after) -> out.u8(6).varint(after);
             case Builds() -> out.u8(20);
+            case Members() -> out.u8(21);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
             case Marks(long room, List<Seat.At> marks) ->
                 out.u8(7).varint(room).list(marks, (w, mark) -> mark.write(w));
@@ -183,6 +197,7 @@ public sealed interface Question<R> {
             case 6 -> new Crowds(in.varint());
             case 7 -> new Marks(in.varint(), in.list(Seat.At::read));
             case 20 -> new Builds();
+            case 21 -> new Members();
             default -> throw new MalformedException("unknown question");
         };
     }

@@ -102,6 +102,7 @@ public final class Uplink {
             case Question.Count count -> answer(from, nonce, count, () -> records.count(count.room()));
             case Question.Crowds crowds -> answer(from, nonce, crowds, () -> crowds(crowds.after()));
             case Question.Servers servers -> answer(from, nonce, servers, records::servers);
+            case Question.Members members -> reply(from, nonce, members, records.members());
             case Question.Builds builds -> reply(from, nonce, builds, builds());
             case Question.Presence since ->
                 answer(

@@ -409,6 +409,11 @@ class CellSurveyTest {
         }
 
         @Override
+        public List<String> members() {
+            return List.of();
+        }
+
+        @Override
         public List<String> unaccounted() {
             return List.of();
         }

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
@@ -79,6 +80,25 @@ class RecoveryTest {
                 .containsExactly("troll");
     }
 
+    @Test
+    void takesARemovalBackThoughTheWrongBackupWasRestoredFirst() throws IOException {
+        byte[] wrong = snapshot();
+        write(new Write.CreateRoom("final"));
+        byte[] right = snapshot();
+        write(new Write.RemoveParticipant("final", "troll"));
+
+        for (byte[] backup : List.of(wrong, right)) {
+            state.restore(new ByteArrayInputStream(backup));
+            state.onRecovered(member.env().wallMs());
+            world.runFor(5 * SECOND);
+            assertThat(east.catalog().version()).isEqualTo(state.catalog().version());
+        }
+
+        assertThat(state.catalog().removedParticipants())
+                .extracting(RemovedParticipant::participant)
+                .containsExactly("troll");
+    }
+
     /** The broker never answers, so each barrier that is run asks a dozen times until the lease is waited out. */
     @Test
     void passesTheFencesOfManyRoomsWithoutAskingAboutEach() {
@@ -96,6 +116,31 @@ class RecoveryTest {
         assertThat(queries).isBetween(1000, 3 * rooms);
     }
 
+    /** The wrong backup lacks one room, and has an earlier one of the other's name. No other node gets a word in. */
+    @Test
+    void carriesRemovalsOverARestoreOfTheWrongBackupIntoTheRightOne() throws IOException {
+        write(new Write.CreateRoom("again"));
+        byte[] wrong = snapshot();
+        write(new Write.EndRoom("again"));
+        write(new Write.CreateRoom("again"));
+        write(new Write.CreateRoom("final"));
+        byte[] right = snapshot();
+        write(new Write.RemoveParticipant("final", "troll"));
+        write(new Write.RemoveParticipant("again", "spammer"));
+
+        for (byte[] backup : List.of(wrong, wrong, right)) {
+            byte[] present = snapshot();
+            state.restore(new ByteArrayInputStream(backup));
+            state.salvage(replaced -> assertThatNoException()
+                            .isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present))))
+                    .forEach(state::apply);
+        }
+
+        assertThat(state.catalog().removedParticipants())
+                .extracting(each -> state.catalog().room(each.room()).name() + " " + each.participant())
+                .containsExactlyInAnyOrder("final troll", "again spammer");
+    }
+
     @Test
     void passesMoreOvertakenNoticesThanItRunsAtOnce() {
         applyInEachRoom(Write.CreateRoom::new);
@@ -107,6 +152,12 @@ class RecoveryTest {
         reportUntilNoFenceIsLeft();
 
         assertThat(state.fences().all().size()).isZero();
+    }
+
+    private byte[] snapshot() throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        state.snapshot().writeTo(out);
+        return out.toByteArray();
     }
 
     private void applyInEachRoom(Function<String, Write<?>> write) {

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -26,6 +27,7 @@ final class KeptRemovals {
     private final Catalog catalog;
     private final Collection<Link> links;
     private final Map<String, RemovedParticipant> unpublished = new LinkedHashMap<>();
+    private final StrayRemovals strays = new StrayRemovals();
     private final Writer out = new Writer();
     private long reportAtNs;
 
@@ -36,10 +38,7 @@ final class KeptRemovals {
         this.links = links;
     }
 
-    /**
-     * Replaces the catalog by another node's. A removal ends with its room, so it does not pass to a later room of that
-     * name. An earlier one that a restore has brought back takes the same tokens, and gets it.
-     */
+    /** Replaces the catalog by another node's. */
     void restore(long version, List<Entry> entries) {
         List<Known> known = new ArrayList<>();
         for (RemovedParticipant removed : catalog.removedParticipants()) {
@@ -50,11 +49,14 @@ final class KeptRemovals {
         }
         catalog.restore(version, entries);
         unpublished.clear();
-        for (Known each : known) {
-            Room room = catalog.room(each.room().name());
-            if (room != null && room.id() <= each.room().id()) {
-                keep(each.removed().in(room.id()));
-            }
+        strays.takeAll(this::carryOver);
+        known.forEach(each -> carryOver(each.room().name(), each.removed()));
+    }
+
+    private void carryOver(String room, RemovedParticipant removed) {
+        RemovedParticipant carried = strays.carryInto(catalog, room, removed);
+        if (carried != null) {
+            keep(carried);
         }
     }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.LaneOverlap;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ class HostPlanTest {
                                 .collect(groupingBy(Node::machine, mapping(Node::lane, toSet()))))
                         .as("%d cells on %d hosts", cells, hosts)
                         .allSatisfy((_, lanes) -> assertThat(lanes).hasSize(1));
+                assertThat(LaneOverlap.firstAmong(nodes)).isEmpty();
             }
         }
     }

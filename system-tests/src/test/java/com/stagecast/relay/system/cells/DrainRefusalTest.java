@@ -330,6 +330,19 @@ class DrainRefusalTest {
         assertRefused(new Write.RemoveNode(bridges.getFirst().name()), "last bridge", fans);
     }
 
+    @Test
+    void keepsTheLastMemberOfADirectoryThatWorksUntilItsCellIsDrained() {
+        List<Fan> fans = show.seat(5, ONE);
+        List<Node> members = show.nodes(Role.DIRECTORY, ONE);
+        Write<?> removal = new Write.RemoveNode(members.getFirst().name());
+        members.stream().skip(1).forEach(member -> show.cluster.ok(new Write.RemoveNode(member.name())));
+        show.runFor(5 * SECOND);
+
+        assertRefused(removal, "last member", fans);
+        show.cluster.ok(drainOf(ONE));
+        assertThat(show.cluster.call(removal)).isInstanceOf(Answer.Ok.class);
+    }
+
     private void silence(String cell) {
         show.nodes(Role.DIRECTORY, cell).forEach(show.cluster.fleet()::kill);
         show.runFor(2 * SECOND);

@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -44,24 +45,37 @@ final class RecentWrites {
     }
 
     Result once(Command.Call call, Supplier<Result> apply) {
-        Writer write = new Writer();
-        WriteFormat.write(write, call.write());
-        CRC32C checksum = new CRC32C();
-        checksum.update(write.toBytes());
+        long checksum = checksumOf(call.write());
         Done done = byId.get(call.requestId());
         if (done != null) {
-            return done.checksum == checksum.getValue()
-                    ? Result.read(new Reader(done.result))
+            Result first = Result.read(new Reader(done.result));
+            return done.checksum == checksum || forcesInVain(call.write(), done.checksum, first)
+                    ? first
                     : new Result.Refused(Problem.REQUEST_ID_REUSED, "this request id was used for a different request");
         }
         Result result = apply.get();
-        add(new Done(call.requestId(), checksum.getValue(), result));
+        add(new Done(call.requestId(), checksum, result));
         while (byId.size() > KEPT || bytes > KEPT_BYTES) {
             Done oldest = byId.pollFirstEntry().getValue();
             bytes -= oldest.result.length;
             spent.add(oldest.id, call.atMs());
         }
         return result;
+    }
+
+    /** Force changes only the answer of a drain that was in conflict. The second release's records do not say which had it. */
+    private static boolean forcesInVain(Write<?> write, long firstChecksum, Result first) {
+        return write instanceof Write.Drain drain
+                && firstChecksum == checksumOf(new Write.Drain(drain.target(), drain.name(), drain.withinMs()))
+                && !(first instanceof Result.Refused refused && refused.problem() == Problem.CONFLICT);
+    }
+
+    private static long checksumOf(Write<?> write) {
+        Writer out = new Writer();
+        WriteFormat.write(out, write);
+        CRC32C checksum = new CRC32C();
+        checksum.update(out.toBytes());
+        return checksum.getValue();
     }
 
     private void add(Done done) {

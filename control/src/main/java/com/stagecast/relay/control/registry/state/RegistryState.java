@@ -20,6 +20,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -180,8 +181,10 @@ public final class RegistryState implements ReplicatedState {
     public List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
         Mesh apart = new Mesh(context, Role.REGISTRY); // never run, so nobody hears of its catalog
         Catalog former = apart.catalog();
-        replaced.accept(new RegistryState(context, apart, Observer.NONE));
+        RegistryState before = new RegistryState(context, apart, Observer.NONE);
+        replaced.accept(before);
         List<Command> commands = new ArrayList<>();
+        before.rooms.strays.takeAll((room, removed) -> commands.add(new Command.CarryOver(room, removed)));
         for (RemovedParticipant removed : former.removedParticipants()) {
             Room room = former.room(removed.room());
             if (room != null) {
@@ -239,7 +242,8 @@ public final class RegistryState implements ReplicatedState {
                 events.snapshotOfOrigin(),
                 recentWrites.spent.snapshot(),
                 bookmarks.snapshot(),
-                fences.snapshotOfNotices()));
+                fences.snapshotOfNotices(),
+                Snapshot.ofList(rooms.strays.written(), Writer::bytes)));
     }
 
     @Override
@@ -261,6 +265,7 @@ public final class RegistryState implements ReplicatedState {
             recentWrites.spent.restore(in);
             bookmarks.restore(in);
             fences.restoreNotices(in);
+            rooms.strays.restore(in.remaining() > 0 ? in.list(Reader::bytes) : List.of());
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }

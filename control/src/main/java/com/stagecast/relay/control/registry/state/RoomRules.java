@@ -12,6 +12,7 @@ import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -25,6 +26,8 @@ public final class RoomRules {
     static final int MAX_ROOMS = 200_000;
 
     public static final int MAX_REMOVED_PARTICIPANTS = 200_000;
+
+    final StrayRemovals strays = new StrayRemovals();
 
     private final Catalog catalog;
     private final CatalogFeed feed;
@@ -184,11 +187,10 @@ public final class RoomRules {
         }
     }
 
-    /** An earlier room of that name, which a restore has brought back, takes the same tokens. */
     void carryOver(String name, RemovedParticipant removed) {
-        Room room = catalog.room(name);
-        if (room != null && room.id() <= removed.room()) {
-            reinstate(removed.in(room.id()));
+        RemovedParticipant carried = strays.carryInto(catalog, name, removed);
+        if (carried != null) {
+            reinstate(carried);
         }
     }
 

@@ -419,7 +419,7 @@ class RegistryStateTest {
 
         assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
         // The lists that have been appended since are empty here.
-        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 9);
+        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 10);
         assertThat(bytesOf(state.snapshot())).isEqualTo(grown);
         assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
         assertThat(restored(fixture("snapshot-1.bin"))
