@@ -24,6 +24,9 @@ class EndingTest {
     private static final Harm REGISTRY_ALONE =
             (from, to, _) -> from.startsWith("registry") == to.startsWith("registry") ? 0 : Harm.LOST;
 
+    private static final Harm MUTE_SERVERS =
+            (from, to, _) -> from.startsWith("cell-1-voice") && to.contains("bridge") ? Harm.LOST : 0;
+
     private final Stage stage = new Stage(3, 1);
 
     @ParameterizedTest
@@ -95,6 +98,31 @@ class EndingTest {
         stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cell-1"));
 
         stage.world.runFor(20 * MS);
+        int heard = stage.heardBy("cell-1").size();
+        stage.world.runFor(2 * SECOND);
+        assertThat(stage.heardBy("cell-1")).hasSize(heard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstOfAMassBanHoldsAtAServerThatIsNoLongerHeard(boolean isLostAtFirst) {
+        stage.harm(MUTE_SERVERS);
+        stage.world.runFor(SECOND);
+        long burstUntilNs = stage.world.nowNs() + (isLostAtFirst ? 100 * MS : 0);
+        stage.harm((from, to, _) -> from.startsWith("cell-1-voice") && to.contains("bridge")
+                        || (stage.world.nowNs() < burstUntilNs && from.contains("bridge") && to.contains("voice"))
+                ? Harm.LOST
+                : 0);
+        List<Answer<RoomInfo>> answers = new ArrayList<>();
+
+        for (int i = 0; i < 1000; i++) {
+            String name = i == 10 ? "cell-1" : "somebody-with-a-long-name-as-identity-providers-make-them-" + i;
+            stage.cluster.call("ban-" + i, new Write.RemoveParticipant(ROOM, name), answers::add);
+        }
+
+        stage.world.runUntil(() -> answers.size() == 1000, SECOND);
+        assertThat(answers).hasSize(1000).allMatch(Answer.Ok.class::isInstance);
+        stage.world.runFor(isLostAtFirst ? 300 * MS : 20 * MS);
         int heard = stage.heardBy("cell-1").size();
         stage.world.runFor(2 * SECOND);
         assertThat(stage.heardBy("cell-1")).hasSize(heard);
