@@ -12,7 +12,7 @@ Such a broker may still not hear the successor, as after its restart. So an appl
 A second model-run test then found two more ways in. If the successor was away for over 5 s, nothing kept the old one out; and an old one that only one broker refused never ended, and won when that broker restarted.
 So a broker now remembers the newest application, and the SDK ends when either broker has said `REPLACED` for 1.5 s.
 
-That memory went with a restart. If the successor was away then or later, the lane's bookmark even raised the old one above it. So a bookmark now names the newest application and its base, also while an encoder covers,
+That memory went with a restart, and a third test found that it never held a device which had slept without the floor. If the successor was away then or later, the lane's bookmark even raised the old one above it. So a bookmark now names the newest application and its base, also while an encoder covers,
 and a broker refuses any other application whose base is lower. A new one that was numbered too low looks the same, except to a broker that it came to without a base in the present tenure of the slot: that one raises it.
 A new broker may leave a bookmark before it has heard the last, so the registry and the broker keep the newest application of both.
 

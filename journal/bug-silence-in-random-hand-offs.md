@@ -13,8 +13,7 @@ Those two listeners were about 200 ms away, at three frames a datagram. They mus
 Each part is within its own bound. Shortening the first means playing frames that may be fenced, and the second is the round trip of asking the standby.
 
 The `--failover` row was run with a caster who never pauses. A new holder talks through the script's pauses, in which the judge does not allow for a listener's own link, and that gave false gaps.
-Leaving the pauses out made these schedules easier, so they are back. With them, two of seeds 1 to 40 fail, and one is not explained by that: seed 4 has no fault and leaves 533 ms on a clean link.
-Whether the relay or the judge is wrong there was not traced. The same scenario under six other seeds left 340 to 400 ms, so no test shows it every time.
+Leaving the pauses out made these schedules easier, so they are back. With them, two of seeds 1 to 40 failed. One was not explained by that, and was [the relay's fault](bug-refused-start-of-a-turn.md).
 
 **The large scenarios** now limit `handoff_gap_ms`. They have not been run at full size since, and the last final had 610 ms against its new limit of 500.
 

@@ -50,6 +50,7 @@ final class Microphone {
     /** Whether {@link #highest} says how far the live source has counted, which a newcomer to it goes by. */
     private boolean knowsCount;
 
+    private long refusedStart;
     private long newestMediaUs;
     private long bytesSinceRoll;
     private double kbitPerS;
@@ -167,6 +168,15 @@ final class Microphone {
 
     long highest() {
         return admitted.highest();
+    }
+
+    /** Where a hole before the next frame begins. Voice servers wait for the start of a take, even if it came before its turn. */
+    long nextDue() {
+        return Math.max(highest() + 1, refusedStart);
+    }
+
+    void onRefused(FrameBuffer frame) {
+        refusedStart = frame.startsTake() ? frame.sequence() : refusedStart;
     }
 
     /** That of the frame with the {@link #highest} sequence. */

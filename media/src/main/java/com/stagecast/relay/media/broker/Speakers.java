@@ -287,15 +287,18 @@ final class Speakers implements Guests {
         }
         while (in.remaining() > 0) {
             frame.read(in, connection.clock, now);
-            if (microphone.isNew(frame)
-                    && connection.spend(now)
-                    && gate.admit(microphone.room, microphone.speaker, frame)) {
-                long hole = frame.sequence() - microphone.highest() - 1;
+            if (!microphone.isNew(frame) || !connection.spend(now)) {
+                continue;
+            }
+            if (gate.admit(microphone.room, microphone.speaker, frame)) {
+                long hole = frame.sequence() - microphone.nextDue();
                 if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !microphone.wasShed) {
-                    SpeakMessage.MISSING.start(out).varint(microphone.highest() + 1);
+                    SpeakMessage.MISSING.start(out).varint(microphone.nextDue());
                     connection.session.send(env, out.varint(frame.sequence() - 1));
                 }
                 microphone.onAdmitted(frame);
+            } else {
+                microphone.onRefused(frame);
             }
         }
     }

@@ -209,6 +209,32 @@ class HandoffSilenceTest {
         }
     }
 
+    /** Bob's first frames come between his deadline and its moving. Voice servers would wait 120 ms for them. */
+    @ParameterizedTest
+    @ValueSource(ints = {810, 830})
+    void addsOnlyRoundTripsWhenASecondGrantComesAsTheFirstSuccessorsTurnOpens(int afterMs) {
+        Stage stage = new Stage(3, 1);
+        stage.harm((from, to, _) -> Math.max(oneWayNs(from, to), oneWayNs(to, from)));
+        stage.begin(new Write.GrantFloor(ROOM, "bob"));
+        stage.world.runFor(afterMs * MS);
+
+        stage.grant("cat");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob", "cat");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS + 100 * MS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    private static long oneWayNs(String one, String other) {
+        return switch (one) {
+            case "bob" -> 10 * MS;
+            case "broker-a1" -> other.startsWith("registry") ? 40 * MS : 0;
+            case "broker-b1" -> other.startsWith("registry") ? 120 * MS : 0;
+            default -> 0;
+        };
+    }
+
     /** Closely while the messages fly, and then through the wait for the deadline. */
     private static long[] moments() {
         return LongStream.concat(

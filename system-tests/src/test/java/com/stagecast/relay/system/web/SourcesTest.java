@@ -294,6 +294,28 @@ class SourcesTest {
     }
 
     @Test
+    void aDeviceThatSleptWithoutTheFloorStaysOutWhileItsSuccessorIsAway() {
+        studio.cluster.ok(new Write.RevokeFloor("final"));
+        Studio.App old = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        old.device.pause();
+        studio.run(7000);
+        Studio.App current = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(1000);
+        current.device.pause();
+        studio.run(7000);
+        old.device.resume();
+        studio.run(3000);
+        current.device.resume();
+        studio.run(3000);
+
+        assertThat(current.ended).isNull();
+        assertThat(old.ended).isEqualTo(Reason.REPLACED);
+        assertThat(studio.sourcesSince(0)).isEqualTo("N");
+    }
+
+    @Test
     void aCasterWhoStallsIsCoveredByTheBackupAndThenHeardAgain() {
         Studio.App caster = studio.new App('S', SpeakerOptions.DEFAULT);
         studio.run(1000);
