@@ -1,21 +1,28 @@
-# One participant hears in two cells, and is counted twice (open)
+# One participant heard in two cells, and was counted twice
 
 **Found by** a reading of the manual's own limits.
 
-**How it shows.** A second device that joins another cell does not replace the first. Both hear, the list has the newer, and the count has both.
+**How it showed.** A second device that joined another cell did not replace the first. Both heard, the list had the newer, and the count had both.
 
-**Cause.** Cells never talk to each other, and the registry hears of no join.
+**Cause.** Cells never talk to each other, and the registry heard of no join.
 
-**Why it is open.** No fix was built. None can be whole: two cells that reach neither each other nor the registry must both go on taking joins, so each may seat the participant. These would end the older seat later:
+**Fix.** The registry's leader walks through all cells' sorted lists side by side, 400 seats of each every 50 ms, and rests 2 s between walks (`SeatSweep`). It keeps only the seats that two cells have.
+If a pair still stands after 10 s, which is longer than any lease, it fetches the newer seat's token from its voice server and checks it. Then it has the other cell end the older seat with `REPLACED` (`SecondDevices`).
 
-| Way | Why not |
+- No join waits for it, and nothing goes into the registry's log. A lost message or a new leader costs another walk, and nothing else.
+- A cell can end only a participant whose token it was shown, and with that token it could already join the other cell. The token goes no further than the registry: sent on, it would reach any cell that listed a guessed name.
+- Neither a move, nor a join that was given up, nor the seat of a device that has died ends anybody, whatever the clocks make of their order.
+
+| Not built | Why |
 |---|---|
-| The registry follows every cell's joins, and tells the cell with the older seat | `REPLACED` is final, so one cell's word could end every listener of the others, which is what cells exist to prevent. A receipt is signed by the cell that makes it, and proves nothing here |
-| The same, with the newer join's token as proof | That gives a cell no power that it lacks today. But a seat would have to keep its token, of up to 880 bytes beside a budget of 1 KiB, and loses it in any failover. The older seat must also get 10 s, in case the newer was given up. So it mends some cases, late, and puts 1.2 million joins through the registry's thread |
-| The newer device shows its token to the other cells | Six checks for each join, and no stock WHEP player would |
 | Each participant has a home cell | A door does not know who asks, and a preferred, full or failed cell overrides it |
+| Each join is passed on to the other cells | It multiplies a stampede by six, and what is lost stays lost |
+| The registry keeps every seat | Its memory would follow the audience |
 
-A backend that must have one device can [remove the participant](../docs/tokens.md#how-long-access-lasts), which ends both.
-Presence no longer suffers from it: see [that entry](bug-presence-drops-listeners.md). Nor does a look-up from [a wrong clock](bug-clocks-order-joins-wrongly.md).
+**What is left.** Two cells that reach neither each other nor the registry must both go on taking joins, so both devices hear until the registry is back. No fix can change that.
+A seat that has failed over lacks its token. The SDK shows it again with its next renewal, within two minutes. A browser, a WHEP player or an SDK before 0.3.0 does not, so if it changes servers before the older seat has been ended, both stay.
 
-**Test.** `AssignmentTest.replacesADeviceInAnotherCell`, which is expected to fail.
+**Cost.** Each seat keeps its token: about 290 bytes for a typical one, beside 1 KiB. With two cells or more the leader asks each cell a question every 2 s when idle, and reads up to 8,000 seats a second from each.
+A walk through cells of 200,000 takes 25 s or more, so the older device lasts about a minute there. These figures are calculated; nothing was measured.
+
+**Tests.** `AssignmentTest.replacesADeviceInAnotherCell`, `SecondDeviceTest`, and `SecondDevicesTest` for long lists and cells that lie. `SecondDeviceTest.replacesTheOlderDeviceWithTheRegistryDown` is expected to fail.

@@ -108,7 +108,7 @@ public record Assignment(long settled, List<Tenure> holders, long lapsedAtSweep,
     }
 
     /** Visits once each tenure that has a claim below a generation. */
-    void forEachClaimantBelow(long generation, Consumer<Tenure> action) {
+    public void forEachClaimantBelow(long generation, Consumer<Tenure> action) {
         boolean holdersToo = settled < generation;
         for (int i = 0; holdersToo && i < holders.size(); i++) {
             action.accept(holders.get(i));

@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -91,6 +92,19 @@ public final class Directory implements ReplicatedState {
     public Map<String, Assignment> page(long room, String after, int limit) {
         Audience audience = rooms.get(room);
         return audience == null ? Map.of() : audience.page(after, limit);
+    }
+
+    /** The listed seats of every room in {@link Seat#ORDER}, starting after one. */
+    public List<Seat.At> listedAfter(Seat after, int limit) {
+        List<Seat.At> seats = new ArrayList<>();
+        for (Long room = rooms.ceilingKey(after.room());
+                room != null && seats.size() < limit;
+                room = rooms.higherKey(room)) {
+            long id = room;
+            page(id, id == after.room() ? after.participant() : "", limit - seats.size())
+                    .forEach((name, assignment) -> seats.add(new Seat(id, name).at(assignment.generation())));
+        }
+        return seats;
     }
 
     public int listedCount(long room) {

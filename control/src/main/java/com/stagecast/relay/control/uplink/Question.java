@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * What the registry asks a cell. Cells report nothing unasked, so the registry's work follows its callers and not the
- * number of listeners. Each question also knows the format of its reply.
+ * What the registry asks a cell. Cells report nothing unasked, so the registry sets the pace of its own work, whatever
+ * the number of listeners. Each question also knows the format of its reply.
  */
 public sealed interface Question<R> {
     /** The most listeners or presence events in one reply. */
@@ -85,7 +85,7 @@ public sealed interface Question<R> {
 
         @Override
         public List<String> readReply(Reader in) {
-            return bounded(in.list(Reader::text), name -> name);
+            return bounded(in.list(Reader::text), MAX_ITEMS, name -> name);
         }
     }
 
@@ -125,7 +125,9 @@ public sealed interface Question<R> {
             long era = in.varint();
             List<PresenceLog.Event> events = in.list(r -> new PresenceLog.Event(room, r.text(), r.varint(), r.bool()));
             return new Reply(
-                    era, new PresenceLog.Page(bounded(events, PresenceLog.Event::participant), in.varint(), in.bool()));
+                    era,
+                    new PresenceLog.Page(
+                            bounded(events, MAX_ITEMS, PresenceLog.Event::participant), in.varint(), in.bool()));
         }
     }
 
@@ -148,7 +150,50 @@ public sealed interface Question<R> {
         public List<CellRecords.Standing> readReply(Reader in) {
             return bounded(
                     in.list(r -> new CellRecords.Standing(r.text(), r.bool(), r.varint(), r.varint())),
+                    MAX_ITEMS,
                     CellRecords.Standing::participant);
+        }
+    }
+
+    /** Asks for the next listed seats of any room, in {@link Seat#ORDER}. The reply skips the log, and may be stale. */
+    record Seated(Seat after) implements Question<List<Seat.At>> {
+        /** A reply with this many seats may not be the last. */
+        public static final int PAGE = 400;
+
+        @Override
+        public void writeReply(Writer out, List<Seat.At> reply) {
+            out.list(reply, (w, each) -> each.write(w));
+        }
+
+        @Override
+        public List<Seat.At> readReply(Reader in) {
+            return bounded(in.list(Seat.At::read), PAGE, each -> each.seat().participant());
+        }
+    }
+
+    /** Asks for a piece of the token with which a seat was joined. See {@link DirectoryMessage.TokenPiece}. */
+    record Token(Seat.At seat, int from) implements Question<byte[]> {
+        @Override
+        public void writeReply(Writer out, byte[] reply) {
+            out.bytes(reply);
+        }
+
+        @Override
+        public byte[] readReply(Reader in) {
+            return in.bytes();
+        }
+    }
+
+    /** Says that a later join in another cell has replaced a seat. The reply only acknowledges that. */
+    record Replace(Seat.At seat) implements Question<Boolean> {
+        @Override
+        public void writeReply(Writer out, Boolean reply) {
+            out.bool(reply);
+        }
+
+        @Override
+        public Boolean readReply(Reader in) {
+            return in.bool();
         }
     }
 
@@ -179,6 +224,15 @@ public sealed interface Question<R> {
             case Servers() -> out.u8(4);
             case Crowds(long after) -> out.u8(6).varint(after);
             case Builds() -> out.u8(20);
+            case Seated(Seat after) -> out.u8(8).varint(after.room()).text(after.participant());
+            case Token(Seat.At seat, int from) -> {
+                seat.write(out.u8(9));
+                yield out.varint(from);
+            }
+            case Replace(Seat.At seat) -> {
+                seat.write(out.u8(10));
+                yield out;
+            }
             case Members() -> out.u8(21);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
             case Marks(long room, List<Seat.At> marks) ->
@@ -196,6 +250,9 @@ public sealed interface Question<R> {
             case 5 -> new Presence(in.varint(), in.varint());
             case 6 -> new Crowds(in.varint());
             case 7 -> new Marks(in.varint(), in.list(Seat.At::read));
+            case 8 -> new Seated(new Seat(in.varint(), in.text()));
+            case 9 -> new Token(Seat.At.read(in), in.count());
+            case 10 -> new Replace(Seat.At.read(in));
             case 20 -> new Builds();
             case 21 -> new Members();
             default -> throw new MalformedException("unknown question");
@@ -203,8 +260,8 @@ public sealed interface Question<R> {
     }
 
     /** Other cells are asked about these, so one that babbles must not get past the bounds. */
-    private static <T> List<T> bounded(List<T> items, Function<T, String> name) {
-        if (items.size() > MAX_ITEMS || items.stream().map(name).anyMatch(each -> each.length() > Names.MAX_BYTES)) {
+    private static <T> List<T> bounded(List<T> items, int most, Function<T, String> name) {
+        if (items.size() > most || items.stream().map(name).anyMatch(each -> each.length() > Names.MAX_BYTES)) {
             throw new MalformedException("a reply has too many items, or too long a name");
         }
         return items;

@@ -2,9 +2,16 @@ package com.stagecast.relay.core.directory;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Comparator;
 
 /** A participant's place in a room: the key of an assignment. */
 public record Seat(long room, String participant) {
+    /** Before every other, in the {@link #ORDER} in which directories list their seats. */
+    public static final Seat FIRST = new Seat(0, "");
+
+    public static final Comparator<Seat> ORDER =
+            Comparator.comparingLong(Seat::room).thenComparing(Seat::participant);
+
     /** This seat as held under a generation. Generation 0 means that it is not held. */
     public record At(Seat seat, long generation) {
         public void write(Writer out) {

@@ -55,6 +55,11 @@ public final class Claim {
 
         /** Its ticket has taken a seat on another server, so this claim is to be released. */
         default void onMoved() {}
+
+        /** The token of a listener who has taken this seat up, or empty if the holder has not seen it. */
+        default byte[] token() {
+            return new byte[0];
+        }
     }
 
     Claim(Seat seat, long generation, State state, Holder holder) {

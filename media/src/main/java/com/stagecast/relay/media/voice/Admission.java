@@ -120,7 +120,7 @@ final class Admission {
             } else if (applicant.isWaiting()) {
                 Reason objection = switch (checked.bearer().judge(catalog, Claims.Access.LISTENER)) {
                     case Bearer.Refused(Reason reason) -> reason;
-                    case Bearer.Admitted admitted -> reserve(admitted, checked, begunNs, applicant);
+                    case Bearer.Admitted admitted -> reserve(admitted, request.token(), checked, begunNs, applicant);
                 };
                 if (objection != null) {
                     refuse(applicant, objection);
@@ -181,7 +181,7 @@ final class Admission {
     }
 
     private @Nullable Reason reserve(
-            Bearer.Admitted admitted, Receipts.Checked checked, long begunNs, Applicant applicant) {
+            Bearer.Admitted admitted, String token, Receipts.Checked checked, long begunNs, Applicant applicant) {
         Claims claims = admitted.claims();
         Receipt shown = checked.receipt();
         Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
@@ -192,6 +192,7 @@ final class Admission {
             return objection != null ? objection : Reason.OVERLOADED;
         }
         Seat seat = applicant.seatFor(pass);
+        seat.onToken(token);
         seats.reserve(seat);
         turns.onSeatTaken(env.nowNs());
         commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());

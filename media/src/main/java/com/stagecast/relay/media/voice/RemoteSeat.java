@@ -155,7 +155,10 @@ final class RemoteSeat extends Seat {
                     coverEndNs = 0;
                     place(nowNs);
                 }
-                case Request.Renew _ -> renew();
+                case Request.Renew renew -> {
+                    onToken(renew.token());
+                    renew();
+                }
                 case Request.Show show -> seats().renewals.onShown(this, show.ticket());
                 case Request.Proof _, Request.Leave _ -> {}
             }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.voice;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -7,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One listener's standing with this server, from its join to its end. Only {@link Seats} changes it. A listener has two,
- * counting its standby, and 1 KiB for both: so a seat holds plain fields, and objects only for what passes.
+ * counting its standby, and 1 KiB for both besides its token: so a seat holds plain fields, and objects only for what passes.
  */
 abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat {
     private static final State[] STATES = State.values();
+    private static final byte[] NO_TOKEN = {};
 
     final Audience audience;
     final String participant;
@@ -30,6 +33,7 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
 
     private final long issuedAtMs;
     private final long token;
+    private byte[] wholeToken = NO_TOKEN; // the proof by which this seat ends an older one in another cell
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
 
     enum State {
@@ -60,6 +64,13 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
         return new Pass(audience.room, participant, generation, issuedAtMs, token);
     }
 
+    /** Keeps a token, if it is the one with which the seat was joined. */
+    final void onToken(String shown) {
+        if (wholeToken.length == 0 && Receipt.digest(shown) == token) {
+            wholeToken = shown.getBytes(UTF_8);
+        }
+    }
+
     abstract Seats seats();
 
     /** Its join is committed. */
@@ -83,6 +94,11 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     @Override
     public final Receipt.Stamp stamp() {
         return seats().renewals.receipts.stamp(token);
+    }
+
+    @Override
+    public final byte[] token() {
+        return seats().isTakenUp(this) ? wholeToken : NO_TOKEN;
     }
 
     @Override

@@ -129,6 +129,10 @@ final class Seats {
         }
     }
 
+    boolean isTakenUp(Seat seat) {
+        return seat.state() == Seat.State.SEATED && !bidders.contains(seat);
+    }
+
     /** Opens a seat for a pass that was committed earlier, and says whether it is still the participant's newest. */
     boolean standBy(Seat seat) {
         setState(seat, Seat.State.STANDING_BY);

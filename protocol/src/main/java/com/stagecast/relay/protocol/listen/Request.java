@@ -106,11 +106,19 @@ public sealed interface Request {
         }
     }
 
-    /** Asks its server for a {@link Reply.Renewed}. */
-    record Renew() implements Request {
+    /**
+     * Asks its server for a {@link Reply.Renewed}.
+     *
+     * @param token the one that it joined with, which a server that took it in by ticket lacks. A client may leave it out
+     */
+    record Renew(String token) implements Request {
+        public Renew() {
+            this("");
+        }
+
         @Override
         public Writer write(Writer out) {
-            return out.u8(7);
+            return token.isEmpty() ? out.u8(7) : out.u8(7).text(token);
         }
     }
 
@@ -140,7 +148,7 @@ public sealed interface Request {
             case 4 -> new Rest();
             case 5 -> new Proof(in.u64(), in.remaining() == 0 ? Mark.NONE : Mark.read(in));
             case 6 -> new Leave();
-            case 7 -> new Renew();
+            case 7 -> new Renew(in.remaining() == 0 ? "" : in.text());
             case 8 -> new Show(in.bytes());
             default -> throw new MalformedException("unknown request of a listener");
         };

@@ -16,6 +16,7 @@ final class Credentials {
     private static final int SHOWINGS = 2;
 
     private final Env env;
+    private final String token;
     private byte[] receipt;
     private @Nullable Ticket ticket;
     private long dueNs;
@@ -23,7 +24,8 @@ final class Credentials {
     private long quietUntilNs;
     private int showingsLeft;
 
-    Credentials(Env env, byte[] receipt) {
+    Credentials(Env env, String token, byte[] receipt) {
+        this.token = token;
         this.env = env;
         this.receipt = receipt.clone();
     }
@@ -63,7 +65,7 @@ final class Credentials {
             return;
         }
         if (nowNs >= dueNs || env.wallMs() >= dueWallMs) {
-            server.send(new Request.Renew());
+            server.send(new Request.Renew(token));
             quietUntilNs = nowNs + AGAIN_NS;
         } else if (showingsLeft > 0 && ticket != null && standby != null && standby.keys() != null) {
             showingsLeft--;

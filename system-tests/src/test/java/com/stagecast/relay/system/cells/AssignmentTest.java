@@ -17,7 +17,6 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -133,7 +132,6 @@ class AssignmentTest {
     }
 
     @Test
-    @KnownIssue("one participant, one seat")
     void replacesADeviceInAnotherCell() {
         Show show = new Show(Scale.of(2, 2, 100), 1);
         Fan older = show.seat(1, ONE).getFirst();
