@@ -21,6 +21,11 @@ public record KeySet(int serial, List<Provision> trusted, List<Identity> retired
         return trusted.getFirst();
     }
 
+    /** Whether it is the cluster's key, or was until the last change of keys. */
+    public boolean isOwn(byte[] clusterKey) {
+        return shown().stream().anyMatch(identity -> identity.certificate().isIssuedBy(clusterKey));
+    }
+
     /** The identities that the node offers to whoever dials it. */
     public List<Identity> shown() {
         return Stream.concat(trusted.stream().map(Provision::identity), retired.stream())

@@ -172,6 +172,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
+            directory.claimFor(keysInForce);
             Repair.Contents disk = repair(setup, directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
             Solitude solitude = new Solitude(setup.name(), directory, disk);

@@ -3,13 +3,21 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -233,6 +241,25 @@ class LostDiskTest {
                     .hasMessageContaining("present cluster file");
             group.stop("m0");
             assertThat(group.startAll().settledLines()).contains("first", "acknowledged");
+        }
+    }
+
+    @Test
+    void aMemberStopsOnTheDiskOfAnotherCluster() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("staging");
+            Provision other = Provision.of(
+                    SigningKey.generate(new Random(2)),
+                    new Node("m0", List.of(Role.DIRECTORY), "east", Lane.A, false, "", "", Address.ipv4(1, 1), 0, 0));
+            TestMember member = group.get("m0");
+            member.keys.replace(KeySet.of(other));
+
+            assertThat(member.member.failure())
+                    .succeedsWithin(Duration.ofSeconds(20))
+                    .asString()
+                    .contains("another cluster");
+            group.stopAll();
+            assertThat(group.startAll().settledLines()).contains("staging");
         }
     }
 

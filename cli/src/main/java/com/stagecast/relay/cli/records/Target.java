@@ -50,10 +50,8 @@ final class Target {
         return new GroupAdmin(new Keyring(keys()).identity(), group(), group().membersAmong(nodes()));
     }
 
-    /** Whether it is the cluster's key, or was until the last change of keys. */
     boolean isOwn(byte[] clusterKey) throws IOException {
-        return keys().shown().stream()
-                .anyMatch(identity -> identity.certificate().isIssuedBy(clusterKey));
+        return keys().isOwn(clusterKey);
     }
 
     /** Changes the files of a member that is stopped, once no other is seen to be at work. */

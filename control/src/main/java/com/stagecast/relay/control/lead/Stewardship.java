@@ -11,16 +11,20 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a group's lead with a member that can do the job. The log needs only a majority of members, so it would keep a
  * leader that reaches nobody else. A leader that misses a peer asks its fellows whom they reach, and hands over to one that
- * would gain more peers than it lost. Each such move raises the leader's count, so the lead cannot go round in a circle.
+ * would gain more peers than it lost. Each such move raises the leader's count, so the lead cannot go round in a circle
+ * unless a peer follows it with its silence. No cell gets {@linkplain Favours to do that}.
  */
 public final class Stewardship {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
@@ -36,12 +40,17 @@ public final class Stewardship {
     private final List<Duty> duties;
     private final Map<String, Report> reports = new TreeMap<>();
     private final Map<String, Long> heaps = new TreeMap<>();
+    private final Favours favours = new Favours();
+
+    /** The one cell for which a hand-over has just been begun, if it is for one. */
+    private @Nullable String sake;
+
     private long lookAtNs;
     private long pollAtNs;
     private long handOverAtNs;
 
-    /** A fellow's reach, and our own as we asked for it, each by duty. */
-    private record Report(long askedNs, List<Reach> ours, List<Reach> theirs) {}
+    /** A fellow's reach, and our own as we asked for it, each by duty; and its recent {@link Favours}. */
+    private record Report(long askedNs, List<Reach> ours, List<Reach> theirs, List<String> favoured) {}
 
     /** @param duties the weightiest first: a later one counts only between members that tie in the earlier */
     public Stewardship(NodeContext context, Mesh mesh, ReplicatedLog log, List<Duty> duties) {
@@ -79,6 +88,12 @@ public final class Stewardship {
             return lookAtNs;
         }
         lookAtNs = now + LOOK_EVERY_NS;
+        if (sake != null && !log.isLeader()) {
+            favours.note(sake, now);
+        }
+        if (!log.isLeader() || now >= handOverAtNs) {
+            sake = null;
+        }
         if (log.isLeader() && duties.stream().anyMatch(duty -> !missed(duty).isEmpty())) {
             reports.values().removeIf(report -> now - report.askedNs() > REPORT_LIFE_NS);
             poll(now);
@@ -99,7 +114,7 @@ public final class Stewardship {
             log.fellows().poll((fellow, bytes) -> {
                 Reader in = new Reader(bytes);
                 heaps.put(fellow, in.varint());
-                reports.put(fellow, new Report(now, ours, in.list(Reach::read)));
+                reports.put(fellow, new Report(now, ours, in.list(Reach::read), in.list(Reader::text)));
             });
         }
     }
@@ -119,27 +134,53 @@ public final class Stewardship {
                 .toList();
         if (!heirs.isEmpty() && now >= handOverAtNs) {
             handOverAtNs = now + HAND_OVER_AGAIN_NS;
+            Report heir = Objects.requireNonNull(reports.get(heirs.getFirst()));
+            sake = IntStream.range(0, duties.size())
+                    .mapToObj(duty -> onlyCellGained(duty, heir))
+                    .flatMap(Optional::stream)
+                    .findFirst()
+                    .orElse(null);
             log.fellows().handOver(heirs);
         }
     }
 
     private long gain(int duty, Reach ours, Report report) {
         Reach theirs = report.theirs().get(duty);
+        boolean mayGain = onlyCellGained(duty, report).filter(this::wasFavoured).isEmpty();
         long gain = 0;
         for (String peer : peers(duties.get(duty))) {
             if (ours.has(peer)) {
                 gain -= theirs.has(peer) ? 0 : 1;
-            } else if (theirs.outdoes(report.ours().get(duty), peer)) {
+            } else if (mayGain && theirs.outdoes(report.ours().get(duty), peer)) {
                 gain++;
             }
         }
         return gain;
     }
 
+    /** The one cell that a fellow would add, while this leader has enough of the others to work on without it. */
+    private Optional<String> onlyCellGained(int index, Report report) {
+        Duty duty = duties.get(index);
+        List<String> missed = duty.byCell() ? missed(duty) : List.of();
+        List<String> gained = missed.stream()
+                .filter(cell -> report.theirs().get(index).outdoes(report.ours().get(index), cell))
+                .toList();
+        return gained.size() == 1 && 2 * missed.size() <= peers(duty).size()
+                ? Optional.of(gained.getFirst())
+                : Optional.empty();
+    }
+
+    private boolean wasFavoured(String cell) {
+        return favours.recent(context.env().nowNs()).contains(cell)
+                || reports.values().stream()
+                        .anyMatch(report -> report.favoured().contains(cell));
+    }
+
     private byte[] report() {
         return new Writer()
                 .varint(context.heapBytes())
                 .list(reach(), (out, each) -> each.write(out))
+                .list(favours.recent(context.env().nowNs()), Writer::text)
                 .toBytes();
     }
 

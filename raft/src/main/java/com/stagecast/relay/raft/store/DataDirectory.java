@@ -2,6 +2,7 @@ package com.stagecast.relay.raft.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.raft.net.Group;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -79,6 +80,18 @@ public final class DataDirectory implements AutoCloseable {
         if (!text.equals(own)) {
             Durable.write(file, own.getBytes(UTF_8));
         }
+    }
+
+    /** Refuses another cluster's records, whose terms and indexes would pass for this one's. */
+    public void claimFor(KeySet keys) throws IOException {
+        Path file = root.resolve("cluster");
+        if (Stamp.read(file).filter(stamp -> !keys.isOwn(stamp.clusterKey())).isPresent()) {
+            throw new UnusableDataException(
+                    root + " was written by another cluster, or by this one under a key that it no longer has."
+                            + " Move it away, and start the node again. If these are the records that you want, delete "
+                            + file + " instead");
+        }
+        new Stamp(keys.used().clusterKey(), 0).write(file);
     }
 
     static String label(int format, String group) {

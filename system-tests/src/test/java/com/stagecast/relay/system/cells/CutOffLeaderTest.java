@@ -18,7 +18,6 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -201,7 +200,6 @@ class CutOffLeaderTest {
     }
 
     @Test
-    @KnownIssue("hand-overs for one cell's sake")
     void oneCellThatShunsWhoeverLeadsDoesNotKeepMovingTheRegistrysLead() {
         start(1);
         List<Address> cell = show.cluster.nodes(Role.DIRECTORY).stream()
@@ -222,6 +220,19 @@ class CutOffLeaderTest {
         }
 
         assertThat(changes).as("hand-overs for one cell's sake").isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aLeaderThatWasChosenForOneCellStillYieldsWhenItLosesThemAll() {
+        start(1);
+        cut(
+                leader(Role.REGISTRY),
+                show.nodes(Role.DIRECTORY, ONE).stream().map(Node::name).collect(Collectors.toSet()));
+        assertThat(changesOfLeader(Role.REGISTRY, 5)).isOne();
+
+        show.inject(Kind.CUT_FROM_CELLS, List.of(leader(Role.REGISTRY)));
+
+        assertThat(changesOfLeader(Role.REGISTRY, 3)).isOne();
     }
 
     private Read.Counts counts() {
