@@ -125,7 +125,7 @@ public final class MachineLoop extends Loop implements Env {
         });
     }
 
-    /** Makes {@link #behindNs} known. */
+    /** Makes {@link #behindNs} and {@link #waitedNs} known. */
     public void stampArrivals() {
         main.socket().stampArrivals();
     }
@@ -224,8 +224,13 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public long behindNs() {
-        long arrivedNs = behind ? inbox.arrivedWallNs(atHand) : 0;
-        return arrivedNs == 0 ? 0 : wallMs() * Timing.MS - arrivedNs;
+        return behind ? waitedNs() : 0;
+    }
+
+    @Override
+    public long waitedNs() {
+        long arrivedNs = inbox.arrivedWallNs(atHand);
+        return arrivedNs == 0 ? 0 : Math.max(0, wallMs() * Timing.MS - arrivedNs);
     }
 
     @Override

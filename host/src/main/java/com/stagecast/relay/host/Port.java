@@ -41,6 +41,11 @@ public final class Port implements Env, AutoCloseable {
         post(() -> {}); // another turn, in case this one's ticks are over
     }
 
+    /** Makes {@link #waitedNs} known. */
+    public void stampArrivals() {
+        socket.stampArrivals();
+    }
+
     public Address address() {
         return address;
     }
@@ -103,6 +108,11 @@ public final class Port implements Env, AutoCloseable {
     @Override
     public double load() {
         return loop.load();
+    }
+
+    @Override
+    public long waitedNs() {
+        return loop.waitedNs();
     }
 
     @Override

@@ -197,7 +197,12 @@ public final class SimProcess implements Env {
 
     @Override
     public long behindNs() {
-        return behind ? world.nowNs() + core.aheadNs() - arrivedNs : 0;
+        return behind ? waitedNs() : 0;
+    }
+
+    @Override
+    public long waitedNs() {
+        return world.nowNs() + core.aheadNs() - arrivedNs;
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class RtpPort implements Machine {
     private long sweepAtNs;
 
     /** A registration. A repeat gives it a new source, with the new token, and it stays the same session. */
-    private static final class Input implements Session {
+    private static final class Input implements Session, Senders.Air {
         final Senders senders;
         Source source;
         Caller caller;
@@ -51,7 +51,7 @@ public final class RtpPort implements Machine {
             this.caller = caller;
             OpusFilter filter =
                     new OpusFilter(this::send, this::skip, env.counters().dropped("ingest_not_audio"));
-            senders = new Senders(filter::offer, packet -> source.turnsTo(packet));
+            senders = new Senders(filter::offer, this);
         }
 
         void replaceSource(Source next, Caller itsCaller) {
@@ -69,6 +69,16 @@ public final class RtpPort implements Machine {
 
         private void skip(RtpPacket packet) {
             source.skip(packet);
+        }
+
+        @Override
+        public boolean turnsTo(RtpPacket packet) {
+            return source.turnsTo(packet);
+        }
+
+        @Override
+        public boolean isKnownSince(long timeNs) {
+            return source.hasWordSince(timeNs);
         }
 
         @Override
@@ -210,7 +220,7 @@ public final class RtpPort implements Machine {
             if (input != null && !header.isRtcp()) {
                 input.heardNs = env.nowNs();
                 byte[] payload = header.withoutPadding(packet.raw(packet.remaining()));
-                input.senders.offer(from, new RtpPacket(header, payload, input.heardNs));
+                input.senders.offer(from, new RtpPacket(header, payload, input.heardNs - env.waitedNs()));
             } else if (!header.isRtcp()) {
                 env.counters().dropped("rtp_unregistered_ssrc").increment();
             }

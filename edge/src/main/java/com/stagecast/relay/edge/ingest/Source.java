@@ -94,6 +94,15 @@ public final class Source implements Session, SpeakerEvents {
         return stream.turnsTo(packet, speaker.aired());
     }
 
+    /** See {@link Senders.Air#isKnownSince}. */
+    boolean hasWordSince(long timeNs) {
+        boolean has = speaker.statusNs() >= timeNs;
+        if (!has) {
+            speaker.holdBack();
+        }
+        return has;
+    }
+
     @Nullable
     Aired aired() {
         return speaker.aired();

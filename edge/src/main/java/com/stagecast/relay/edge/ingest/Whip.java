@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A WebRTC encoder's connection: it opens the audio packets, reports on how they arrive, and drops the rest. */
 public final class Whip implements Connection.Events {
     private final Source source;
+    private final WebRtcPort port;
     private final Counters counters;
     private final Connection connection;
     private final int payloadType;
@@ -32,6 +33,7 @@ public final class Whip implements Connection.Events {
 
     private Whip(Source source, WebRtcPort port, Description offer, Counters counters) {
         this.source = source;
+        this.port = port;
         this.counters = counters;
         payloadType = offer.payloadType();
         connection = port.accept(offer, this);
@@ -97,7 +99,7 @@ public final class Whip implements Connection.Events {
         received.add(index);
         reception.onPacket(header, index, source.nowNs());
         connection.ice().heard();
-        source.send(new RtpPacket(header, header.withoutPadding(body), source.nowNs()));
+        source.send(new RtpPacket(header, header.withoutPadding(body), port.arrivalNs()));
     }
 
     @Override

@@ -45,6 +45,11 @@ public final class WebRtcPort implements Machine {
         return node.withPort(node.port() + OFFSET);
     }
 
+    /** When the datagram at hand reached this host. */
+    public long arrivalNs() {
+        return env.nowNs() - env.waitedNs();
+    }
+
     /** Waits for the client that made this offer. */
     public Connection accept(Description offer, Connection.Events events) {
         String password = HexFormat.of().toHexDigits(env.random().nextLong())

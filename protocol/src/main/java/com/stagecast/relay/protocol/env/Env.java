@@ -67,5 +67,10 @@ public interface Env {
         return 0;
     }
 
+    /** How long the datagram at hand waited in the socket, as through a pause of the process. 0 if the host cannot tell. */
+    default long waitedNs() {
+        return 0;
+    }
+
     Counters counters();
 }

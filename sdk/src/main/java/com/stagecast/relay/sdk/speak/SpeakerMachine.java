@@ -59,6 +59,7 @@ public final class SpeakerMachine implements Machine {
     private boolean holdsBack;
     private long toldGrant;
     private int toldLanes;
+    private long statusNs = Long.MIN_VALUE;
     private long wokeNs;
     private long vouchedFromNs = Long.MIN_VALUE;
     private long pingAtNs;
@@ -106,6 +107,11 @@ public final class SpeakerMachine implements Machine {
     /** Null if the brokers have admitted nothing from this source or a twin of it since it last went live. */
     public @Nullable Aired aired() {
         return place.aired();
+    }
+
+    /** When a broker last answered, and so how recent {@link #aired} is. */
+    public long statusNs() {
+        return statusNs;
     }
 
     /** Takes the place of a twin in this process, which has been offered the frames so far. */
@@ -294,6 +300,7 @@ public final class SpeakerMachine implements Machine {
             other.redial();
         }
         room = status.room();
+        statusNs = env.nowNs();
 
         // Once a broker has read our clock again, it would take a frame from before a sleep for a fresh one.
         watchForSleep();

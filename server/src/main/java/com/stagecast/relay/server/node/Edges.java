@@ -31,6 +31,9 @@ final class Edges {
             Address local = bound.withPort(number);
             boolean fansOut = local.equals(WebRtcPort.of(bound));
             Port port = fansOut ? loop.openForFanOut(number) : loop.open(local);
+            if (number != 0) { // encoders send to these
+                port.stampArrivals();
+            }
             return new Ports.Opened(port, port::start, port::close);
         };
         // Made here, since the voice thread is already dialling its cell.

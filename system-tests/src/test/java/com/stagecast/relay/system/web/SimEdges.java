@@ -193,6 +193,11 @@ final class SimEdges {
         }
 
         @Override
+        public long waitedNs() {
+            return socket.waitedNs();
+        }
+
+        @Override
         public Counters counters() {
             return owner.counters();
         }

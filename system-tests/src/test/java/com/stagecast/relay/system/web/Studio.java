@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** A simulated cell whose room's floor is held by a participant with several sources, and a listener who tells them apart. */
@@ -41,6 +42,10 @@ final class Studio {
 
     final SimCluster cluster;
     BiPredicate<Address, Address> lost = (_, _) -> false;
+
+
+    /** How much longer than usual a datagram to this address takes. */
+    ToLongFunction<Address> heldNs = _ -> 0;
 
     final SimEdges edges;
     private final List<Address> apps = new ArrayList<>();
@@ -84,6 +89,10 @@ final class Studio {
         /** Sends the same packets to a node at which its SSRC is registered. */
         void alsoSendTo(Node other) {
             twinNodes.add(other);
+        }
+
+        Address address() {
+            return process.address();
         }
 
         void countFrom(int newSequence) {
@@ -155,7 +164,7 @@ final class Studio {
         edges = new SimEdges(cluster);
         cluster.world().setNetwork((from, to, _, arrive) -> {
             if (!lost.test(from, to)) {
-                arrive.accept(apps.contains(from) || apps.contains(to) ? 10 * MS : MS);
+                arrive.accept(apps.contains(from) || apps.contains(to) ? 10 * MS : MS + heldNs.applyAsLong(to));
             }
         });
         cluster.ok(new Write.CreateRoom(ROOM));

@@ -1,0 +1,96 @@
+package com.stagecast.relay.system.web;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.ingest.RtpPort;
+import com.stagecast.relay.protocol.env.Address;
+import java.io.IOException;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that takes in RTP, and for a while does not get it or does not read it. */
+class PausedIngestTest {
+    private final Studio studio = new Studio(1);
+
+    PausedIngestTest() throws IOException {}
+
+    @ParameterizedTest
+    @ValueSource(strings = {"paused", "cut off", "cut from the main", "behind a queue"})
+    void aTwinThatMissesTheMainForAWhilePutsNoBackupOnAir(String how) {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1234);
+        main.countFrom(1000);
+        studio.run(1010);
+        Studio.Encoder backup = studio.new Encoder('B', 2, 1234);
+        backup.countFrom(9000);
+        Node twin = backup.node;
+        main.alsoSendTo(twin);
+        backup.alsoSendTo(main.node);
+        studio.run(1000);
+        long sinceNs = studio.now();
+
+        inEachPhase(ms -> {
+            long endNs = studio.now() + ms * MS;
+            switch (how) {
+                case "paused" -> studio.edges.pause(twin, ms * MS);
+                case "cut off" ->
+                    studio.lost = (from, to) -> studio.now() < endNs && (isOf(twin, from) || isOf(twin, to));
+                case "cut from the main" ->
+                    studio.lost = (from, to) -> studio.now() < endNs && from.equals(main.address()) && isOf(twin, to);
+                default -> studio.heldNs = to -> to.equals(rtpOf(twin)) ? Math.max(0, endNs - studio.now()) : 0;
+            }
+        });
+
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("A");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(100);
+    }
+
+    @Test
+    void norDoesALoneNodeThatWasCutOffFromBoth() {
+        studio.new Encoder('A', 1, 1234).countFrom(1000);
+        studio.run(1010);
+        Studio.Encoder backup = studio.new Encoder('B', 1, 1234);
+        studio.run(1000);
+        long sinceNs = studio.now();
+
+        inEachPhase(ms -> {
+            long endNs = studio.now() + ms * MS;
+            studio.lost = (_, to) -> studio.now() < endNs && to.equals(rtpOf(backup.node));
+        });
+
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("A");
+    }
+
+    @Test
+    void whatAnEncoderSentFirstDuringAPauseIsNotTakenForFresh() {
+        Studio.Encoder encoder = studio.new Encoder('A', 1, 1234, false);
+        studio.run(1000);
+
+        studio.edges.pause(encoder.node, 3000 * MS);
+        encoder.on = true;
+        studio.run(4000);
+
+        assertThat(studio.framesOf('A')).as("a second, and the 400 ms before").isBetween(25L, 70L);
+    }
+
+    /** So that the packet that comes first afterwards is now the main's and now the backup's. */
+    private void inEachPhase(LongConsumer troubleForMs) {
+        for (long ms : new long[] {250, 260, 310, 900}) {
+            for (int phase = 0; phase < 3; phase++) {
+                troubleForMs.accept(ms);
+                studio.run(ms + 967);
+            }
+        }
+    }
+
+    private static boolean isOf(Node node, Address address) {
+        return address.equals(node.address().withPort(address.port()));
+    }
+
+    private static Address rtpOf(Node node) {
+        return node.address().withPort(node.address().port() + RtpPort.OFFSET);
+    }
+}
