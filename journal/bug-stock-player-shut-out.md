@@ -8,10 +8,16 @@
 
 **Fix.** A standby reports a takeover only once it has heard the owner again. And one that has adopted a cohort overtakes a later mark of the former owner.
 
-**Rejected, and not built.** Overtaking at every adoption: it would add a jump of up to 28,000 to each real failover.
+That left an owner which was heard for a moment, overtook the standby, and was then unheard or dead: 4 to 20 s of silence. But the standby knows which index it reported, and so which block the owner
+would go to. It now moves past that block once the owner has been unheard for 300 ms after a report, or when it adopts the cohort.
 
-**Left.** An owner that is heard again during the takeover, and whose every mark from then until the adoption is lost, still shuts the standby out until its next block.
+A later test in Chromium found two more causes, with 9 s of silence:
+
+- A standby kept the link on which it had first heard the owner. The mesh forgets that link after 8 s of silence, so after a long cut nothing that the standby said arrived. It now takes the link on which the owner was last heard.
+- An owner that had once adopted the cohort took its own successor's marks for a former owner's, and overtook them. It now does so only until the other server has enlisted as its standby.
+
+**Rejected, and not built.** Overtaking at every adoption: it would add a jump of up to 28,000 to each real failover. Now only a takeover in which the owner came and went has that jump.
 
 **Cost.** A false alarm is undone a round trip later.
 
-**Test.** `WhepReturnTest.isNotShutOut…`.
+**Test.** `WhepReturnTest.isNotShutOut…`, `.norByOne…` and `.aStandbyThatWasCutOffForLong…`.

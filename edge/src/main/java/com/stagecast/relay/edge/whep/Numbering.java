@@ -107,6 +107,13 @@ final class Numbering {
         borrowedUpTo = Math.max(borrowedUpTo, lent);
     }
 
+    /** Moves past the block to which the other server goes when it takes a report of this index. */
+    void passAnswerTo(long reportedUsed) {
+        long block = (reportedUsed + LEAD + 1) / BLOCK;
+        block += Math.floorMod(others - block, SHARES);
+        passed = Math.max(passed, (block + 1) * BLOCK - 1);
+    }
+
     private boolean mayTake(long index) {
         long share = index / BLOCK % SHARES;
         boolean retired = share < (share % 2 == own % 2 ? own : others);

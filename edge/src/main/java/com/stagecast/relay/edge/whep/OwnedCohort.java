@@ -110,6 +110,7 @@ final class OwnedCohort {
      */
     boolean onClaim(long newClaim) {
         if (!isClaim(newClaim)) {
+            takenUnder = null; // the former owner has let go, so its next marks are those of a successor
             standbyForgot = claim != null;
             players.forEach(Player::doubtStandby);
             outOfShares = !stream.numbering.grant();

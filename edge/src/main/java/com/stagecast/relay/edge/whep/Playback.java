@@ -104,7 +104,7 @@ public final class Playback {
     void adopt(StandbyCohort taken) {
         Cohort stream = taken.stream;
         Placed placed = new Placed(stream.room, null, stream.terms.longestUs());
-        OwnedCohort cohort = own(placed, stream, voice.mesh().catalog().node(taken.owner.node()));
+        OwnedCohort cohort = own(placed, stream, voice.mesh().catalog().node(taken.owner));
         for (Ward ward : List.copyOf(taken.wards)) {
             Ward.Estate estate = ward.comeOfAge();
             if (estate != null) {
@@ -114,7 +114,7 @@ public final class Playback {
         if (cohort.players.isEmpty()) {
             forget(cohort);
         } else {
-            cohort.takenUnder(taken.claim, taken.owner);
+            cohort.takenUnder(taken.claim, taken.link());
         }
     }
 

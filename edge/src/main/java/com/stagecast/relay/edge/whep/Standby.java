@@ -92,7 +92,7 @@ final class Standby implements Absences.Watcher {
         if (nowNs >= lookAtNs) {
             lookAtNs = nowNs + LOOK_INTERVAL_NS;
             for (StandbyCohort cohort : List.copyOf(cohorts.values())) {
-                String owner = cohort.owner.node();
+                String owner = cohort.owner;
                 if (cohort.tend(voice.absences().isAbsent(owner) || (isDraining(owner) && !isDraining()), nowNs)) {
                     playback.adopt(cohort);
                 }

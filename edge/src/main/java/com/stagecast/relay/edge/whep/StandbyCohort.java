@@ -5,6 +5,7 @@ import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashSet;
@@ -18,8 +19,11 @@ final class StandbyCohort {
     /** An absence is told of for a little while after its end, and the owner's own word goes before that. */
     private static final long TRUST_RETURN_NS = 250 * Timing.MS;
 
+    /** Longer than between two pings, which is all that an owner sends in a silent room. */
+    private static final long UNHEARD_NS = 300 * Timing.MS;
+
     final Cohort stream;
-    final Link owner;
+    final String owner;
     final long claim;
     final Set<Ward> wards = new LinkedHashSet<>();
 
@@ -27,6 +31,7 @@ final class StandbyCohort {
     private final VoiceServer voice;
     private final SendQueue queue;
     private final LocalListeners.Handle watch;
+    private Link link;
     private boolean covering;
     private int ownersPacking = 1;
     private long trustUntilNs = Long.MIN_VALUE;
@@ -34,14 +39,30 @@ final class StandbyCohort {
     private long coveringSinceNs;
     private long reportAtNs;
 
+    /** The last index of this takeover that the owner has been told of, and may have overtaken unheard, or 0. */
+    private long reportedUsed;
+
     StandbyCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, Cohort.Terms terms) {
         this.env = env;
         this.voice = voice;
         this.queue = queue;
-        this.owner = owner;
+        this.owner = owner.node();
+        link = owner;
         claim = env.random().nextLong();
         stream = new Cohort(env, queue, terms, Numbering.ofStandby());
         watch = voice.local().watch(terms.room(), this::onFrame);
+    }
+
+    /** The one on which the owner was last heard. The mesh forgets a link that has long been silent, and makes another. */
+    Link link() {
+        if (link.silentNs() > UNHEARD_NS) {
+            for (Link other : voice.mesh().links(Role.VOICE)) {
+                if (other.node().equals(owner) && other.silentNs() < link.silentNs()) {
+                    link = other;
+                }
+            }
+        }
+        return link;
     }
 
     boolean isSending() {
@@ -83,16 +104,28 @@ final class StandbyCohort {
         if (!voice.local().isFeedAlive(stream.room)) {
             coveringSinceNs = nowNs; // It may be this server that is cut off.
         } else if (nowNs - coveringSinceNs >= Standby.TAKE_FOR_GOOD_NS) {
+            outrunOwner();
             return true;
         }
         // A report makes the owner overtake this server. One that is not heard could not say that it has.
-        if (nowNs >= reportAtNs && owner.silentNs() <= nowNs - coveringSinceNs) {
+        if (link().silentNs() > Math.min(UNHEARD_NS, nowNs - coveringSinceNs)) {
+            outrunOwner();
+        } else if (nowNs >= reportAtNs) {
             report();
         }
         return false;
     }
 
+    /** An owner that has overtaken this server unheard, and then stops, would leave the players deaf to it. */
+    private void outrunOwner() {
+        if (reportedUsed > 0) {
+            stream.numbering.passAnswerTo(reportedUsed);
+            reportedUsed = 0;
+        }
+    }
+
     private void setCovering(boolean next) {
+        reportedUsed = 0;
         covering = next;
         stream.forgetWaiting();
         wards.forEach(Ward::updatePatience);
@@ -109,6 +142,7 @@ final class StandbyCohort {
         lent = stream.numbering.passed();
         reportAtNs = env.nowNs() + Standby.LOOK_INTERVAL_NS / 2;
         Writer message = Message.REPORT.about(stream.id).u64(claim).varint(lent);
-        owner.send(stream.writeMark(message, stream.numbering.used()));
+        reportedUsed = covering ? stream.numbering.used() : 0;
+        link().send(stream.writeMark(message, stream.numbering.used()));
     }
 }

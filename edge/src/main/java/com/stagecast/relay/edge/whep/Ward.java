@@ -68,7 +68,7 @@ final class Ward implements Connection.Events {
                 && track.onPacket(packet)
                 && !cohort.isSending()
                 && packet.limit() <= Message.LONGEST_REPORT_BYTES) {
-            cohort.owner.send(Message.PASSED_ON.about(id()).raw(packet.array(), 0, packet.limit()));
+            cohort.link().send(Message.PASSED_ON.about(id()).raw(packet.array(), 0, packet.limit()));
         }
     }
 
@@ -126,7 +126,7 @@ final class Ward implements Connection.Events {
     @Override
     public void onLost() {
         if (!ended && track != null) {
-            standby.outbox.send(cohort.owner.node(), id(), Message.DROPPED, Message.DROPPED.about(id()));
+            standby.outbox.send(cohort.owner, id(), Message.DROPPED, Message.DROPPED.about(id()));
         }
         end();
     }
@@ -151,7 +151,7 @@ final class Ward implements Connection.Events {
     /** A server that is about to stop only keeps the path open for its next run, and uses up no share. */
     private void announce() {
         if (track != null || connection.ice().isHeld() || !standby.isDraining()) {
-            cohort.owner.send(Message.SEEN.about(id()).u64(cohort.claim).list(connection.paths(), Writer::address));
+            cohort.link().send(Message.SEEN.about(id()).u64(cohort.claim).list(connection.paths(), Writer::address));
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
@@ -96,7 +97,6 @@ class WhepReturnTest {
     }
 
     @Test
-    @KnownIssue("the gap after an owner was heard for a moment")
     void norByOneThatIsHeardForAMomentOnly() throws Exception {
         Show show = new Show(1);
         long cutNs = show.cluster.world().nowNs();
@@ -109,6 +109,66 @@ class WhepReturnTest {
         assertThat(show.gapMs())
                 .as("the gap after an owner was heard for a moment")
                 .isLessThan(500);
+    }
+
+    @Test
+    void norByOneThatTakesItBackUnheardAndDies() throws Exception {
+        Show show = new Show(1);
+        long cutNs = show.cluster.world().nowNs();
+        carry(show, () -> {
+            long ms = (show.cluster.world().nowNs() - cutNs) / Timing.MS;
+            return ms >= 500 && ms < 550 ? 100 * Timing.MS : -1;
+        });
+        show.run(700);
+
+        show.edges.kill(show.owner);
+        show.run(4000);
+
+        assertThat(show.gapMs()).isLessThan(500);
+        show.assertSafe();
+    }
+
+    @Test
+    void aStandbyThatWasCutOffForLongStillGivesItBackAfterAFalseAlarm() throws Exception {
+        Show show = new Show(1);
+        show.cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (!List.of(from, to).contains(show.standby.addressOf(Role.VOICE))) {
+                arrive.accept(Timing.MS / 10);
+            }
+        });
+        show.run(10_000);
+        carry(show, () -> 0);
+        show.run(8000);
+
+        show.edges.pause(show.owner, 400 * Timing.MS);
+        show.run(4000);
+
+        assertThat(show.counter(show.standby, "whep_takeovers_total")).isPositive();
+        assertThat(show.counter(show.standby, "whep_adopted_total")).isZero();
+        assertThat(show.gapMs()).isLessThan(500);
+    }
+
+    /** The second server has adopted the player, and the first stands by. The first then adopts it, unannounced. */
+    @Test
+    void isNotShutOutByAnOwnerThatHadOnceAdoptedIt() throws Exception {
+        Show show = new Show(1);
+        show.edges.kill(show.owner);
+        show.edges.start(show.owner);
+        show.run(8000);
+        long adoptedNs = show.cluster.world().nowNs() + 2000 * Timing.MS;
+        Address second = show.standby.addressOf(Role.VOICE);
+
+        show.cluster.world().setNetwork((from, to, _, arrive) -> {
+            boolean asAdopted = Math.abs(show.cluster.world().nowNs() - adoptedNs) < 200 * Timing.MS;
+            if (!from.equals(second) && !(asAdopted && to.equals(second) && from.equals(show.owner.address()))) {
+                arrive.accept(Timing.MS / 10);
+            }
+        });
+        show.run(8000);
+
+        assertThat(show.counter(show.owner, "whep_adopted_total")).isOne();
+        assertThat(show.gapMs()).isLessThan(500);
+        show.assertSafe();
     }
 
     /** Delays what the owner sends to other nodes, or loses it if the delay is negative. */
