@@ -1,6 +1,8 @@
 package com.stagecast.relay.cli.audio;
 
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.function.LongSupplier;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -19,22 +21,57 @@ final class Inbox implements ListenerEvents {
 
     record Status(ListenerState state, Cause cause) {}
 
-    private final BlockingQueue<Frame> frames = new ArrayBlockingQueue<>(CAPACITY);
+    sealed interface Item {}
+
+    record Heard(Frame frame) implements Item {}
+
+    /** The whole process stood still, and so heard nothing. */
+    record Stall(long sinceNs, long untilNs) implements Item {}
+
+    private final BlockingQueue<Item> items = new ArrayBlockingQueue<>(CAPACITY);
     private final AtomicLong overflowed = new AtomicLong();
     private final PrintWriter progress;
     private final String askedCell;
+    private final LongSupplier clock;
     private volatile Status status = new Status(ListenerState.JOINING, Cause.NONE);
+    private volatile long closesNs = Long.MAX_VALUE;
+    private long runningNs = Long.MAX_VALUE;
 
-    Inbox(PrintWriter progress, String askedCell) {
+    Inbox(PrintWriter progress, String askedCell, LongSupplier clock) {
+        this.clock = clock;
         this.progress = progress;
         this.askedCell = askedCell;
     }
 
     @Override
     public void onFrame(Frame frame) {
-        if (!frames.offer(frame)) {
+        noteRunning();
+        if (!isClosed() && !items.offer(new Heard(frame))) {
             overflowed.incrementAndGet();
         }
+    }
+
+    /** For any thread, and for one that never waits for the output many times a second. A stall goes before what follows it. */
+    synchronized void noteRunning() {
+        long nowNs = clock.getAsLong();
+        if (runningNs < nowNs - Timing.MAX_AGE_NS) {
+            items.offer(new Stall(runningNs, nowNs));
+        }
+        runningNs = nowNs;
+    }
+
+    /** Takes no frame from then on, or from an earlier time that it was given. */
+    synchronized void closeAfter(double seconds) {
+        closesNs = Math.min(closesNs, (long) (clock.getAsLong() + seconds * Timing.SECOND));
+    }
+
+    boolean isClosed() {
+        return clock.getAsLong() >= closesNs || status.state() == ListenerState.ENDED;
+    }
+
+    /** Up to when it has been listening. */
+    long openUntilNs() {
+        return Math.min(clock.getAsLong(), closesNs);
     }
 
     @Override
@@ -52,8 +89,14 @@ final class Inbox implements ListenerEvents {
     }
 
     @Nullable
-    Frame poll(Duration limit) throws InterruptedException {
-        return frames.poll(limit.toNanos(), TimeUnit.NANOSECONDS);
+    Item poll(Duration limit) throws InterruptedException {
+        Item item = items.poll(limit.toNanos(), TimeUnit.NANOSECONDS);
+        noteRunning();
+        return item != null ? item : items.poll();
+    }
+
+    long framesWaiting() {
+        return items.stream().filter(Heard.class::isInstance).count();
     }
 
     Status status() {

@@ -4,8 +4,6 @@ import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -68,11 +66,17 @@ public final class ListenCommand implements Callable<Integer> {
         }
         Duration patience = join.patience();
         String token = join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
-        Inbox inbox = new Inbox(spec.commandLine().getErr(), cell);
+        Inbox inbox = new Inbox(spec.commandLine().getErr(), cell, () -> ClientLoop.fromNanoTime(System.nanoTime()));
         CompletableFuture<Void> finished = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             interrupted = true;
+            inbox.closeAfter(0);
             finished.completeOnTimeout(null, FINISH_WITHIN_S, TimeUnit.SECONDS).join();
+            if (inbox.framesWaiting() > 0) {
+                spec.commandLine()
+                        .getErr()
+                        .printf("Left out the last %d packets, which the output did not take.%n", inbox.framesWaiting());
+            }
         }));
         try (Listener _ = Listener.join(join.url(), token, ListenerOptions.DEFAULT.preferring(cell), inbox)) {
             // Only then is the file opened, so that a failed join does not wipe an earlier recording.
@@ -115,29 +119,13 @@ public final class ListenCommand implements Callable<Integer> {
         boolean piped = isPiped();
         OutputStream out = piped ? new FileOutputStream(FileDescriptor.out) : open(Path.of(file));
         OpusWriter writer = new OpusWriter(out, ThreadLocalRandom.current().nextInt());
-        Recording recording = new Recording(writer);
-        long startNs = System.nanoTime();
-        boolean live = piped && !Files.isRegularFile(Path.of("/dev/stdout"));
-        long lookedNs = ClientLoop.fromNanoTime(startNs);
+        Recorder.Output output = !piped
+                ? Recorder.Output.FILE
+                : Files.isRegularFile(Path.of("/dev/stdout")) ? Recorder.Output.REDIRECTED : Recorder.Output.LIVE;
+        inbox.closeAfter(seconds);
+        Recording recording;
         try (writer) {
-            while (!interrupted && (System.nanoTime() - startNs) / 1e9 < seconds) {
-                Frame frame = inbox.poll(POLL);
-                long nowNs = ClientLoop.fromNanoTime(System.nanoTime());
-                if (live && nowNs - lookedNs > Timing.MAX_AGE_NS) {
-                    recording.onStall(lookedNs, nowNs);
-                }
-                lookedNs = nowNs;
-                if (frame != null) {
-                    recording.add(frame);
-                } else if (inbox.status().state() == ListenerState.ENDED) {
-                    break;
-                } else if (piped) {
-                    recording.catchUp(nowNs);
-                }
-                if (piped) {
-                    writer.flush();
-                }
-            }
+            recording = Recorder.record(inbox, writer, output);
         }
         PrintWriter progress = spec.commandLine().getErr();
         progress.printf("Heard %d packets over %.2f s.%n", recording.packets(), writer.endUs() / 1e6);
