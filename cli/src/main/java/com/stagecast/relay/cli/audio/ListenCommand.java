@@ -75,7 +75,9 @@ public final class ListenCommand implements Callable<Integer> {
             if (inbox.framesWaiting() > 0) {
                 spec.commandLine()
                         .getErr()
-                        .printf("Left out the last %d packets, which the output did not take.%n", inbox.framesWaiting());
+                        .printf(
+                                "Left out the last %d packets, which the output did not take.%n",
+                                inbox.framesWaiting());
             }
         }));
         try (Listener _ = Listener.join(join.url(), token, ListenerOptions.DEFAULT.preferring(cell), inbox)) {

@@ -69,9 +69,12 @@ final class Senders {
         }
         held.add(sent);
         if (sent.packet().arrivalNs() >= untilNs && air.isKnownSince(untilNs)) {
-            List<Sent> own =
-                    held.stream().filter(each -> each.from().equals(sent.from())).toList();
-            if (!rivals.contains(sent.from()) || cameThroughNs(own) >= RtpStream.STOPPED_NS || held.size() == MOST_HELD) {
+            List<Sent> own = held.stream()
+                    .filter(each -> each.from().equals(sent.from()))
+                    .toList();
+            if (!rivals.contains(sent.from())
+                    || cameThroughNs(own) >= RtpStream.STOPPED_NS
+                    || held.size() == MOST_HELD) {
                 own.forEach(this::pass);
             }
         }

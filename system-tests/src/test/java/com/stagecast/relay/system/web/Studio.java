@@ -43,7 +43,6 @@ final class Studio {
     final SimCluster cluster;
     BiPredicate<Address, Address> lost = (_, _) -> false;
 
-
     /** How much longer than usual a datagram to this address takes. */
     ToLongFunction<Address> heldNs = _ -> 0;
 
