@@ -33,6 +33,8 @@ public final class Swarm extends Loop {
 
     private record Chore(long askedNs, Runnable work) {}
 
+    final long wallLeadMs = System.currentTimeMillis() - nowNs() / Timing.MS;
+
     /** At most one for each client. */
     private final Queue<Chore> chores = new ArrayDeque<>();
 

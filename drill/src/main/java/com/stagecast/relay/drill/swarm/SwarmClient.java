@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -78,9 +79,10 @@ public final class SwarmClient implements Env {
         return swarm.stepNs();
     }
 
+    /** It stands still with {@link #nowNs}, or a client would take a slow step for a sleep of its device, and drop frames. */
     @Override
     public long wallMs() {
-        return System.currentTimeMillis();
+        return swarm.wallLeadMs + nowNs() / Timing.MS;
     }
 
     @Override

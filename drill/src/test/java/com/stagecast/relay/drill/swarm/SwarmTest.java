@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -43,6 +44,32 @@ class SwarmTest {
 
             assertThat(swarm.ask(SwarmTest::allowedCores).join()).isEqualTo(Integer.toString(core));
             assertThatThrownBy(() -> swarm.keepTo(9999)).hasMessageContaining("cannot keep a thread on core 9999");
+        }
+    }
+
+    @Test
+    void aSlowStepDoesNotLookLikeASleepToAClient() throws Exception {
+        CompletableFuture<Boolean> slept = new CompletableFuture<>();
+        try (Swarm swarm = open(true)) {
+            swarm.post(() -> {
+                SwarmClient client = swarm.open();
+                client.start(new Machine() {
+                    @Override
+                    public void onDatagram(Address from, Reader in) {}
+
+                    @Override
+                    public long onTick() {
+                        SleepWatch watch = new SleepWatch(client);
+                        for (long untilNs = System.nanoTime() + 30 * Timing.MS; System.nanoTime() < untilNs; ) {
+                            LockSupport.parkNanos(Timing.MS);
+                        }
+                        slept.complete(watch.mayHaveSlept());
+                        return Long.MAX_VALUE;
+                    }
+                });
+            });
+
+            assertThat(slept.get()).isFalse();
         }
     }
 

@@ -5,8 +5,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 
 /** Notices that the monotonic clock may have stood still, which shows as the wall clock jumping ahead of it. */
 public final class SleepWatch {
-    /** Above the wall clock's coarsest step and a short preemption between the two readings. */
+    /** Above the wall clock's coarsest step. */
     public static final long TOLERANCE_MS = 10;
+
+    private static final int MOST_TRIES = 3;
 
     private final Env env;
     private long leadMs;
@@ -23,7 +25,16 @@ public final class SleepWatch {
         return leadMs - before > TOLERANCE_MS;
     }
 
+    /** A thread that loses its core between the two clocks reads too small a lead, and would take the next for a sleep. */
     private long lead() {
-        return env.wallMs() - env.nowNs() / Timing.MS;
+        long beforeNs = env.nowNs();
+        for (int tries = 1; ; tries++) {
+            long wallMs = env.wallMs();
+            long afterNs = env.nowNs();
+            if (afterNs - beforeNs <= Timing.MS || tries == MOST_TRIES) {
+                return wallMs - afterNs / Timing.MS;
+            }
+            beforeNs = afterNs;
+        }
     }
 }
