@@ -11,8 +11,13 @@
 - The spare was dialled in place of a new standby that was playing.
 - A paused standby replaced a sound one, because it had once played unasked.
 
-**Result.** 1 throw of 500 misses, by 4 ms. With two faults at once and random loss, some run of losses will always be long enough.
+Later 3 throws of 151 missed, for two more causes:
+
+- A lossy standby's first datagram to arrive was a beacon, which put the spare off by 120 ms. A beacon that names frames which never came now buys no time.
+- A frame that had arrived waited behind a hole while the silence passed 500 ms. It now waits until 480 ms at most.
+
+**Result.** 1 throw of 401 misses, by 26 ms. With two faults at once and random loss, some run of losses will always be long enough.
 
 **Cost.** A spare is sometimes asked to play a round trip sooner. Not measured.
 
-**Test.** That schedule, unchanged, in `FailoverScenariosTest.aRandomScheduleMeetsItsLimits`. `KnownGapsTest.aFarPhone…` places such a run of losses, and is expected to fail.
+**Test.** That schedule, unchanged, in `FailoverScenariosTest.aRandomScheduleMeetsItsLimits`. `LastChanceTest` and `PhoneTest.aFrameThatIsInHand…` show the last two causes. `KnownGapsTest.aFarPhone…` places such a run of losses, and is expected to fail.

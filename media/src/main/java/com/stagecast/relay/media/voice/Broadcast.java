@@ -26,8 +26,8 @@ final class Broadcast {
 
     private static final long LULL_BEACON_NS = 160 * Timing.MS;
 
-    /** Frames beyond a bundle. A player has concealed any more by the time that they come, and most such requests are false alarms. */
-    private static final int MOST_MADE_UP = 7;
+    /** Frames beyond two bundles. A player has concealed any more by the time that they come, and most such requests are false alarms. */
+    private static final int MOST_MADE_UP = 6;
 
     final Backlog backlog = new Backlog();
     final byte[] roomKey;
@@ -211,7 +211,9 @@ final class Broadcast {
         long from = backlog.after(after);
         boolean isKept =
                 from > backlog.start() || !backlog.before(backlog.start()).equals(Mark.NONE);
-        return isKept && !after.equals(Mark.NONE) && backlog.end() - from <= bundle() + MOST_MADE_UP * framesAsOne
+        // A listener learns of a loss only when a bundle is overdue, so the longer that is, the more it lacks.
+        long most = 2L * bundle() + (long) MOST_MADE_UP * framesAsOne;
+        return isKept && !after.equals(Mark.NONE) && backlog.end() - from <= most
                 ? catchUp(seat, after, Mark.LAST, nowNs)
                 : sendTo(seat, Math.max(backlog.start(), backlog.end() - 1), backlog.end(), false, nowNs);
     }

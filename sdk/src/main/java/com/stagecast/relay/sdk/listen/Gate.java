@@ -32,6 +32,9 @@ final class Gate {
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
     private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
 
+    /** No frame that is in hand waits until the silence has reached the promised 500 ms. */
+    private static final long LONGEST_SILENCE_NS = 500 * Timing.MS - HAND_OVER_NS;
+
     private static final long USUAL_FRAME_MS = 20;
 
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
@@ -132,7 +135,8 @@ final class Gate {
         if (inTime && head.feedAlive()) {
             gaps.onWord(head.speaker(), nowNs);
         }
-        heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, from.rttNs(), nowNs);
+        boolean namesMissing = fresh == 0 && played > 0 && head.previous().isAfter(newest);
+        heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, namesMissing, from.rttNs(), nowNs);
         return true;
     }
 
@@ -229,11 +233,14 @@ final class Gate {
     }
 
     /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
-    private long patienceNs(Frame frame) {
+    private long patienceNs(Frame frame, long nowNs) {
         long missing = frame.grant() == mark().grant() ? frame.sequence() - mark().sequence() : 0;
-        return missing > Sequencer.MAX_WAITING
-                ? Timing.MAX_AGE_NS // the sequence has jumped, at the start of a take
-                : Timing.MAX_AGE_NS - missing * frame.durationUs() * 1000;
+        if (last == null || missing <= 0 || missing > Sequencer.MAX_WAITING) {
+            return Timing.MAX_AGE_NS; // it is the first, or the sequence has jumped at the start of a take
+        }
+        long holeNs = missing * frame.durationUs() * 1000;
+        long pauseNs = Math.max(0, frame.captureNs() - last.captureNs() - holeNs);
+        return Math.min(Timing.MAX_AGE_NS - holeNs, LONGEST_SILENCE_NS - (nowNs - lastPlayedNs - pauseNs));
     }
 
     /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
@@ -274,7 +281,8 @@ final class Gate {
             waitNs = previous.isAfter(mark()) ? waitNs : 0;
         }
         waitNs = Math.max(waitNs, Math.min(itsLeftNs, otherByNs - nowNs));
-        Sequencer.Verdict verdict = sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame)));
+        Sequencer.Verdict verdict =
+                sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame, nowNs)));
         repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
         return place;
     }
@@ -284,7 +292,7 @@ final class Gate {
         copiesUntilNs = nowNs + Timing.MAX_AGE_NS;
         if (played > 0 && frame.isAfter(mark().grant(), mark().sequence()) && !frame.isTooOld(nowNs + HAND_OVER_NS)) {
             Mark before = Mark.before(frame);
-            long untilNs = Math.min(waitsUntilNs(frame), nowNs + patienceNs(frame));
+            long untilNs = Math.min(waitsUntilNs(frame), nowNs + patienceNs(frame, nowNs));
             Sequencer.Verdict verdict = sequencer.offer(frame, before.isAfter(tooOld) ? before : Mark.NONE, untilNs);
             repaired += verdict == Sequencer.Verdict.TAKEN ? 1 : 0;
         }

@@ -209,8 +209,16 @@ final class Reception {
      * Notes an audio datagram. One that was overtaken or replayed says nothing of the present.
      *
      * @param lossy whether silence on this link is more likely a burst of loss than a server's fault
+     * @param namesMissing whether it is a beacon behind frames that never came
      */
-    void onAudio(AudioHead head, long datagramStampUs, boolean inTime, boolean lossy, long rttNs, long nowNs) {
+    void onAudio(
+            AudioHead head,
+            long datagramStampUs,
+            boolean inTime,
+            boolean lossy,
+            boolean namesMissing,
+            long rttNs,
+            long nowNs) {
         if (datagramStampUs <= stampUs) {
             boolean wasTakenForLost = datagramStampUs < stampUs && audioNs == missedNs;
             lostShare = wasTakenForLost ? Math.min(lostShare, lostShareBefore) : lostShare;
@@ -237,7 +245,7 @@ final class Reception {
             long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - gapSinceNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
             if (feedAlive) { // copies buy no time, nor does a beacon in speech where datagrams are lost
-                boolean mayOwe = !head.lull() && gapSinceNs != nowNs && (lossy || newFrameNs == nowNs);
+                boolean mayOwe = !head.lull() && gapSinceNs != nowNs && (lossy || namesMissing || newFrameNs == nowNs);
                 lastChanceNs = Math.max(nowNs + detourNs, mayOwe ? lastChanceNs : promisedByNs);
             }
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;

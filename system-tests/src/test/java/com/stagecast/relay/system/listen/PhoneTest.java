@@ -44,6 +44,35 @@ class PhoneTest {
         assertThat(crowd).allSatisfy(phone -> assertThat(phone.played).isGreaterThanOrEqualTo(2000 * 99 / 100));
     }
 
+    /** The link was clean until then, and a full server is given time, so the standby is asked only after four bundles. */
+    @Test
+    void aStandbyMakesUpAllThatALinksFirstBurstTookFromAFullServer() {
+        Show show = new Show(1, 2, 1);
+        show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(0.9));
+        Phone phone = show.seat(1, 60).getFirst();
+        Address server = show.serverOf(phone).process().address();
+        int[] sent = {0};
+
+        show.loses = (from, _, datagram) -> from.equals(server) && datagram[0] == Datagram.AUDIO && sent[0]++ < 4;
+        show.run(1000);
+
+        assertThat(phone.missed).isZero();
+    }
+
+    @Test
+    void aFrameThatIsInHandDoesNotWaitBehindAHoleUntilThePromiseIsBroken() {
+        Show show = new Show(1, 1, 1);
+        Phone phone = show.seat(1, 20).getFirst();
+        int[] sent = {0};
+
+        show.loses = (from, to, datagram) -> from.equals(phone.process.address())
+                || (to.equals(phone.process.address()) && datagram[0] == Datagram.AUDIO && sent[0]++ < 14);
+        phone.downlinkNs += 170 * Timing.MS;
+        show.run(1000);
+
+        assertThat(phone.gapMs()).isBetween(470L, 500L);
+    }
+
     @Test
     void framesThatWaitBehindAHoleDuringAStallAreNotPlayedLate() {
         Show show = new Show(1, 2, 9);
