@@ -1,7 +1,9 @@
 package com.stagecast.relay.drill.fault;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class FaultyRole implements Env, Machine {
     private static final int MAX_DELAYED = 1 << 18;
 
-    /** Between servers, pings and leases are shorter than this and a frame of speech is longer. */
-    private static final int AUDIO_BYTES = 110;
-
     private static final long LONGEST_QUEUE_NS = Timing.SECOND;
     private static final int UDP_AND_IP_BYTES = 28;
 
@@ -40,8 +39,10 @@ final class FaultyRole implements Env, Machine {
     private @Nullable Flood flood;
     private long linkFreeNs;
 
-    /** Noise can look like audio, but it is the drill that sends it, so it is not held against the role. */
-    private boolean sendingNoise;
+    /** A sealed datagram does not show what it holds, but a role counts one with frames just before it sends it. */
+    private final @Nullable Counter frameDatagrams;
+
+    private long frameDatagramsSeen;
 
     FaultyRole(Harness harness, Role role, Env host) {
         this.harness = harness;
@@ -50,6 +51,8 @@ final class FaultyRole implements Env, Machine {
         luck = new SplittableRandom(host.random().nextLong());
         delayed = new DelayLine(MAX_DELAYED, host.counters().dropped("drill_delay_full"));
         wire = host::send;
+        boolean publishes = role == Role.BROKER || role == Role.BRIDGE;
+        frameDatagrams = publishes ? host.counters().get(Publisher.FRAME_DATAGRAMS) : null;
     }
 
     void run(Machine real) {
@@ -94,9 +97,7 @@ final class FaultyRole implements Env, Machine {
         }
         long next = machine().onTick();
         if (flood != null) {
-            sendingNoise = true;
             next = Math.min(next, flood.onTick());
-            sendingNoise = false;
         }
         if (!delayed.isEmpty()) {
             delayed.release(nowNs(), wire);
@@ -111,7 +112,8 @@ final class FaultyRole implements Env, Machine {
         long delayNs = conditions.delayNs();
         if (peer != null) {
             delayNs += harness.distanceNs(peer);
-            if (datagram[0] == Datagram.SEALED && length >= AUDIO_BYTES && role != Role.VOICE && !sendingNoise) {
+            if (frameDatagrams != null && frameDatagrams.value() > frameDatagramsSeen) {
+                frameDatagramsSeen = frameDatagrams.value();
                 audioSentNs.computeIfAbsent(peer.name(), _ -> new long[1])[0] = nowNs();
             }
         }

@@ -28,6 +28,8 @@ public final class Listing {
     private long wrongSinceNs = NEVER;
     private long turnNs = NEVER;
     private boolean moved;
+    private boolean stoodStill;
+    private boolean wasKept;
     private boolean reported;
 
     public Listing(String who, Programme programme, Tally tally) {
@@ -49,9 +51,10 @@ public final class Listing {
             return;
         }
         wrongSinceNs = Math.min(wrongSinceNs, nowNs);
+        wasKept = kept;
         // A newer assignment may be the listener's own, whose acknowledgement is still on its way.
         boolean newer = read != null && read.isListed() && read.generation() > told.generation();
-        boolean undisturbed = !moved && !newer && programme.faultyNs(0, nowNs) == 0;
+        boolean undisturbed = !moved && !newer && !(stoodStill && kept) && programme.faultyNs(0, nowNs) == 0;
         long wrongForNs = nowNs - wrongSinceNs - programme.faultyNs(wrongSinceNs, nowNs);
         if (!reported && (undisturbed || wrongForNs >= SETTLES_NS)) {
             reported = true;
@@ -69,12 +72,13 @@ public final class Listing {
 
     /**
      * Takes the time before each read and each answer, which are never far apart unless the drill itself has stood still. Its
-     * listener was then silent, and may have lost its seat without knowing it yet.
+     * listener was then silent, and may have lost its seat without knowing it yet. That excuses an assignment that is
+     * unlisted, and none that is gone.
      */
     public void onTurn(long nowNs) {
         if (turnNs != NEVER && nowNs - turnNs > 2 * READ_EVERY_NS) {
-            moved = true;
-            wrongSinceNs = NEVER;
+            stoodStill = true;
+            wrongSinceNs = wasKept ? NEVER : wrongSinceNs;
         }
         turnNs = nowNs;
     }

@@ -63,16 +63,26 @@ final class Silences {
     /** The frames that were missed in a period go with the longest of the gaps that they count in. */
     private void judge(Period period) {
         Period.Gap handoff = period.handoff;
-        if (handoff != null
-                && evidence.failureOf(handoff.who().cell(), handoff.heardUpToNs(), handoff.toNs())
-                        .isEmpty()) {
-            tally.measure(Key.HANDOFF_GAP_MS, handoff.lengthNs() / 1e6, handoff.toNs(), handoff.who());
+        if (handoff != null) {
+            judgeHandoff(handoff);
         }
         long missedInFaults = period.missedInFaults;
         for (Period.Gap gap : period.gaps()) {
             long bySettled = gap.situation() == Situation.SETTLED ? period.missedBySettled : 0;
             judge(gap, gap.cleanLink() ? missedInFaults : 0, bySettled, "");
             missedInFaults = gap.cleanLink() ? 0 : missedInFaults;
+        }
+    }
+
+    /** In a cell that has failed, the whole silence is a rejoin, with the part in which no frame was owed. */
+    private void judgeHandoff(Period.Gap gap) {
+        String cell = gap.who().cell();
+        Optional<Incident> failure = evidence.failureOf(cell, gap.heardUpToNs(), gap.toNs());
+        if (failure.isPresent()) {
+            String what = "%s heard nothing from %.3f s, through a hand-off".formatted(gap.who(), gap.fromNs() / 1e9);
+            measure(Key.REJOIN_S, gap.lengthNs() / 1e9, gap.toNs(), what, cell, failure.map(Incident::id));
+        } else {
+            tally.measure(Key.HANDOFF_GAP_MS, gap.lengthNs() / 1e6, gap.toNs(), gap.who());
         }
     }
 

@@ -355,8 +355,9 @@ public final class Ear {
             tally.count(Key.HALF_JOINS, nowNs, who + " played audio, though its join was not acknowledged");
         }
         Wait.Kind kind = waitsAs;
+        // Bursts are no excuse here: counted in packets, they last the longer, the less a client sends.
         boolean neverHeard = !heard
-                && calmSpeechNs(startNs, nowNs) - link.outageNs(startNs, nowNs, this::calmSpeechNs) >= NEVER_HEARD_NS;
+                && calmSpeechNs(startNs, nowNs) - link.stalledNs(startNs, nowNs, this::calmSpeechNs) >= NEVER_HEARD_NS;
         if (kind == Wait.Kind.OVERLOAD) {
             tally.overloadEndedNs = Math.max(tally.overloadEndedNs, nowNs);
         } else if (neverHeard) {

@@ -16,6 +16,7 @@ public final class OwnLink {
     private boolean hasHistory;
 
     private final Outages outages = new Outages();
+    private final Outages stalls = new Outages();
 
     /** When each change of address made itself felt, until a frame from after it is played. */
     private final List<Long> addressChangesNs = new ArrayList<>();
@@ -39,6 +40,7 @@ public final class OwnLink {
     public void onStall(long fromNs, long untilNs) {
         hasHistory = true;
         outages.add(fromNs, untilNs);
+        stalls.add(fromNs, untilNs);
         if (fromNs > stallUntilNs) {
             earlierStallUntilNs = stallUntilNs;
             stallFromNs = fromNs;
@@ -101,9 +103,9 @@ public final class OwnLink {
         return outages.sumNs(fromNs, toNs, (startNs, endNs) -> script.speechNs(startNs - latencyNs, endNs - latencyNs));
     }
 
-    /** Measures each burst and stall since the last frame of speech, and gives the sum. */
-    long outageNs(long fromNs, long toNs, LongBinaryOperator measure) {
-        return outages.sumNs(fromNs, toNs, measure);
+    /** Measures each stall and freeze since the last frame of speech, and gives the sum. */
+    long stalledNs(long fromNs, long toNs, LongBinaryOperator measure) {
+        return stalls.sumNs(fromNs, toNs, measure);
     }
 
     void onSpeech(long captureNs, long nowNs) {
@@ -113,6 +115,7 @@ public final class OwnLink {
             return;
         }
         outages.forgetBefore(nowNs);
+        stalls.forgetBefore(nowNs);
         while (!addressChangesNs.isEmpty() && addressChangesNs.getFirst() <= captureNs) {
             addressChangesNs.removeFirst();
         }

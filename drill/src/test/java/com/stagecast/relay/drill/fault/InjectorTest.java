@@ -143,6 +143,16 @@ class InjectorTest implements Audience {
     }
 
     @Test
+    void norAreThePagesOfTheCatalog() {
+        inject(Kind.DESTROY, Target.VOICE, Pick.BUSIEST);
+        run(SECOND / 10);
+        cluster.ok(new Write.CreateRoom("r".repeat(60)));
+        run(2 * SECOND);
+
+        assertThat(rig.staleSendNs()).isZero();
+    }
+
+    @Test
     void undoingOneFaultLeavesAnotherOnTheSameNode() {
         Injection step = inject(Kind.CLOCK_STEP, Target.VOICE, Pick.BUSIEST);
         assertThat(inject(Kind.CRASH, Target.VOICE, Pick.BUSIEST).victims()).isEqualTo(step.victims());

@@ -62,6 +62,27 @@ class ListingTest {
     }
 
     @Test
+    void excusesNoLostAssignmentBecauseTheDrillStoodStill() {
+        listing.onTurn(SECOND);
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        listing.onTurn(15 * SECOND);
+        listing.onRead(TOLD, false, null, 15 * SECOND);
+        assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);
+    }
+
+    @Test
+    void catchesAnAssignmentThatStaysUnlistedAfterTheDrillStoodStill() {
+        listing.onTurn(SECOND);
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        for (long atNs = 7 * SECOND; atNs <= 17 * SECOND; atNs += Listing.READ_EVERY_NS) {
+            assertThat(tally.counts).isEmpty();
+            listing.onTurn(atNs);
+            listing.onRead(TOLD, false, KEPT, atNs);
+        }
+        assertThat(tally.counts).containsOnlyKeys(Key.HALF_JOINS);
+    }
+
+    @Test
     void catchesAMoveThatTheListenerWasNotToldOf() {
         listing.onRead(TOLD, false, LISTED, SECOND);
         listing.onRead(TOLD, false, new Assignment("west", 6, "voice-9"), 2 * SECOND);

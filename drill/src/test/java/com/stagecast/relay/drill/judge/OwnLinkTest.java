@@ -33,14 +33,14 @@ class OwnLinkTest {
     }
 
     @Test
-    void takesNoMoreThanTheirLengthOffTheWaitOfAListenerThatNeverHeard() {
+    void onlyAStallExcusesAListenerThatNeverHeard() {
         Broadcast run = new Broadcast(4, "");
         run.join(false).link().onStall(SECOND, 8 * SECOND);
         run.join(false).link().onStall(SECOND, 3 * SECOND);
         run.join(false).link().onBurst(SECOND, 8 * SECOND);
         run.join(false).link().onBurst(SECOND, 3 * SECOND);
 
-        assertThat(run.judge().details()).containsEntry("listeners_never_heard", 2.0);
+        assertThat(run.judge().details()).containsEntry("listeners_never_heard", 3.0);
     }
 
     @Test

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.record.Ear;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Incident;
+import com.stagecast.relay.drill.record.Stamp;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.scenario.Key;
 import java.io.IOException;
@@ -138,6 +139,26 @@ class SilencesTest {
         assertThat(report.value(Key.GAP_MS)).isEqualTo(40);
         assertThat(report.value(Key.GAP_MS_WITH_NO_CONTROL)).isEqualTo(40);
         assertThat(report.verdict()).isEqualTo(Verdict.PASSED);
+    }
+
+    @Test
+    void countsAHandoffsSilenceAsARejoinInAFailedCellAndOnlyThere() {
+        Broadcast run = new Broadcast(2, FAULT + LIMITS);
+        run.incidents.add(incident(List.of("cell-2"), false));
+        int last = run.slotAt(5);
+        Map.of("cell-1", 30, "cell-2", 100).forEach((cell, slots) -> {
+            Ear ear = run.seat(cell, true);
+            run.play(ear, run.firstSlot, last + 1);
+            int owedSoFar = last + 1;
+            long grant = Broadcast.GRANT + 1;
+            for (int slot = last + slots; slot < run.endSlot; slot++) {
+                byte[] speech = Stamp.speech(run.script, grant, slot, ++owedSoFar, true, 83);
+                ear.onFrame(Broadcast.frame(slot, grant, 1, speech), run.dueNs(slot));
+            }
+        });
+        Report report = run.judge();
+        assertThat(report.value(Key.HANDOFF_GAP_MS)).isEqualTo(600);
+        assertThat(report.value(Key.REJOIN_S)).isEqualTo(2);
     }
 
     @Test

@@ -129,6 +129,13 @@ class PlayerTest {
     }
 
     @Test
+    void timesTheSendingOfEvenTheSmallestFramesToADeadServer() {
+        String tiny = "talk = 'tiny'\n[talk.tiny]\nframe_bytes = 8\n";
+        Report report = play(SMALL + tiny + fault("vanish", "voice", "busiest"));
+        assertThat(report.value(Key.STALE_SEND_S)).isGreaterThan(2);
+    }
+
+    @Test
     void replacesRoomsAndListenersThatEnd() {
         Report report =
                 play(SMALL + "count = 5\nzipf = 1\nstay_s = [1, 4]\nroom_life_s = [2, 5]\nsame_name_race = 0.5");

@@ -24,6 +24,9 @@ import java.util.function.Supplier;
  * frames of many rooms share a datagram.
  */
 public final class Publisher {
+    /** The counter of datagrams that hold frames. */
+    public static final String FRAME_DATAGRAMS = "frame_datagrams_total";
+
     /** Outlasts three lost renewals. With the bridge's own lease behind it, a dead cell is left alone within 10 s. */
     static final long LEASE_NS = 4 * Timing.SECOND;
 
@@ -107,7 +110,7 @@ public final class Publisher {
         this.demand = demand;
         homecoming = new Homecoming(env, catalog);
         framesSent = env.counters().get("frames_sent_total");
-        datagramsSent = env.counters().get("frame_datagrams_total");
+        datagramsSent = env.counters().get(FRAME_DATAGRAMS);
     }
 
     public void onMessage(Link from, Reader in) {
@@ -239,10 +242,10 @@ public final class Publisher {
     }
 
     private void flush(Outlet outlet, long now) {
+        datagramsSent.increment(); // first, since that is how a drill tells this sealed datagram from others
         outlet.link.send(outlet.frames);
         outlet.frames.truncate(StreamMessage.HEADER_BYTES);
         outlet.sentNs = now;
-        datagramsSent.increment();
     }
 
     private void pulse(long now) {

@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -160,13 +161,18 @@ class LocatorTest {
 
     @Test
     void doorsThatFailedTogetherAreNotAskedOneAfterAnother() {
-        List<Address> url =
-                IntStream.range(0, 80).mapToObj(i -> Address.ipv4(50, 1 + i)).toList();
-        url.subList(40, 80).forEach(door -> answers.put(door, answers.get(doors(0).get(0))));
-        clients.clear();
-        IntStream.range(30, 60).forEach(i -> clients.add(new Client(i, url)));
+        giveEightyDoorsOfWhichTheFirstHalfIsDead();
 
         assertAllFind("c0", 2 * DOOR_ROUND_NS + 2 * RTT_NS);
+    }
+
+    /** Doors are asked one at a time, since more questions would swamp those that only lag. */
+    @Test
+    @KnownIssue("the cells that they found")
+    void findsALiveDoorAmongManyDeadOnesWithin150Ms() {
+        giveEightyDoorsOfWhichTheFirstHalfIsDead();
+
+        assertAllFind("c0", 150 * MS);
     }
 
     @Test
@@ -184,10 +190,21 @@ class LocatorTest {
         assertAllFind("c0", 5 * SECOND);
     }
 
+    private void giveEightyDoorsOfWhichTheFirstHalfIsDead() {
+        List<Address> url =
+                IntStream.range(0, 80).mapToObj(i -> Address.ipv4(50, 1 + i)).toList();
+        url.subList(40, 80).forEach(door -> answers.put(door, answers.get(doors(0).get(0))));
+        clients.clear();
+        IntStream.range(30, 60).forEach(i -> clients.add(new Client(i, url)));
+    }
+
     private void assertAllFind(String cell, long withinNs) {
         clients.forEach(Client::search);
         world.runFor(withinNs);
-        assertThat(clients).extracting(client -> client.found).containsOnly(cell);
+        assertThat(clients)
+                .extracting(client -> client.found)
+                .as("the cells that they found")
+                .containsOnly(cell);
     }
 
     private void answer(int cell, Reason refusal) {

@@ -62,10 +62,11 @@ class SpreadingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 20, 100, 1300", "3, 100, 200, 1600"})
-    void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs, long allMs) {
+    @CsvSource({"1, false, 20, 100, 1300", "3, false, 100, 200, 1300", "3, true, 100, 200, 1600"})
+    void aLostServersListenersClaimTheirSeatsOverSomeTime(
+            int frames, boolean full, long stepMs, long gapMs, long allMs) {
         Show show = showOf(2, frames, 400);
-        if (frames > 1) {
+        if (full) {
             show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
             show.run(1000);
         }
