@@ -13,6 +13,7 @@ Ratis's own timers are unchanged, since they only start elections. Clients alrea
 
 **Cost.** One system call a millisecond in each process. A reading takes 27 ns where it took 26, or 31 for 28 under the quick compiler (the best of 300 rounds of 200,000, on a shared core).
 
-**Left.** A hypervisor can stop a guest and hide that from both clocks. Nothing inside the guest can then tell, so no test can either.
+**Left.** A hypervisor can stop a guest and hide that from both clocks. Nothing inside the guest can then tell. In the simulation, a broker that is paused so while it is cut off with the holder and a cell wakes with its lease, and that cell plays the holder after the successor:
+`HiddenPauseTest.norDoesOneThatIsHidden…`, which is expected to fail.
 
 **Tests.** `BootClockTest`, `LostDiskTest.countsNoVoteThatItAskedForBeforeItsMachineWasSuspended`. No machine was really suspended: the real broker's monotonic clock was stopped by a preloaded library.

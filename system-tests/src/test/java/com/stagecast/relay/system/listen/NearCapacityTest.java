@@ -10,7 +10,9 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -34,6 +36,24 @@ class NearCapacityTest {
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
         assertThat(show.mostMissed()).isZero();
         assertThat(show.phones).allMatch(phone -> phone.machine.standby() != null);
+    }
+
+    /** Real survivors have stood still for 100 to 145 ms. The others have no time to make up for this one too. */
+    @Test
+    @KnownIssue("frames missed")
+    void norDoesItCostAFrameWhenASurvivorThenStandsStill() {
+        Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
+        List<Core> cores = fill(show, 6);
+        cores.forEach(core -> core.audioCostNs = COST_NS * 112 / 100);
+        show.run(500);
+
+        show.kill(show.nodes(Role.VOICE, 0).getLast());
+        show.run(300);
+        cores.getFirst().work(200 * Timing.MS);
+        show.run(1000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
+        assertThat(show.mostMissed()).as("frames missed").isZero();
     }
 
     /** None is above its seats, but each lacks the time for a second loss. */
@@ -158,6 +178,7 @@ class NearCapacityTest {
         server.pause();
         show.run(100); // until the standbys play, and the server's silence is past doubt
         assertThat(Set.copyOf(pinged)).as("those whose routine ping fell due").hasSizeLessThan(15);
+        assertThat(pinged).as("that ping, and two repeats").allMatch(from -> Collections.frequency(pinged, from) <= 3);
         pinged.clear();
         show.run(560);
 

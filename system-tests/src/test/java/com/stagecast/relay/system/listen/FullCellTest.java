@@ -1,0 +1,63 @@
+package com.stagecast.relay.system.listen;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.KnownIssue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The stampede of {@code stampede-full-cell.toml} in small: five eighths of the seats are taken, and joins are so slow that a
+ * plain rejoin takes 3.4 s, as it did at full size. New servers start as slowly as they did there.
+ */
+class FullCellTest {
+    private static final int LISTENERS = 1000;
+    private static final long WORK_NS = 12 * MS;
+    private static final long PORTS_OPEN_NS = 2 * SECOND;
+    private static final long COLD_NS = 1500 * MS;
+
+    private final Show show = new Show(Scale.of(1, 8, 200), 1);
+
+    @Test
+    void rejoinsWithinFiveSeconds() {
+        assertThat(rejoinMs(0)).isLessThanOrEqualTo(5000);
+    }
+
+    @Test
+    @KnownIssue("the last listener's wait")
+    void alsoWhileHalfOfItsServersAreReplaced() {
+        assertThat(rejoinMs(4)).as("the last listener's wait").isLessThanOrEqualTo(5000);
+    }
+
+    private long rejoinMs(int replaced) {
+        show.seat(LISTENERS, 20).forEach(phone -> phone.process.kill());
+        List<SimNode> servers = show.nodes(Role.VOICE, 0);
+        servers.forEach(server -> server.process().setWorkNs(WORK_NS * 6 / 10));
+        servers.subList(0, replaced).forEach(this::replace);
+        List<Phone> crowd = IntStream.range(0, LISTENERS)
+                .mapToObj(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20))
+                .toList();
+        long waitedMs = 0;
+        for (; crowd.stream().anyMatch(phone -> phone.played == 0); waitedMs += 100) {
+            assertThat(waitedMs).as("all hear in the end").isLessThan(15_000);
+            show.run(100);
+        }
+        return waitedMs;
+    }
+
+    private void replace(SimNode server) {
+        show.kill(server);
+        show.world.after(PORTS_OPEN_NS, () -> {
+            show.cluster.fleet().start(server.node());
+            server.process().setWorkNs(3 * WORK_NS);
+            show.world.after(COLD_NS, () -> server.process().setWorkNs(WORK_NS));
+        });
+    }
+}
