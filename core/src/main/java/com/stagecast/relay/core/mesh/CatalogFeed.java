@@ -289,7 +289,7 @@ public final class CatalogFeed {
                     && version > catalog.version()
                     && catalog.lacks(removed)) {
                 keptRemovals.keep(removed);
-                urgentRemovals.add(removed, version, env.nowNs());
+                urgentRemovals.add(removed, version);
                 changed(removed);
             }
         }
@@ -377,7 +377,7 @@ public final class CatalogFeed {
         catalog.append(entry);
         keptRemovals.onAppended(entry);
         if (entry instanceof RemovedParticipant removed) {
-            urgentRemovals.add(removed, catalog.version(), env.nowNs());
+            urgentRemovals.add(removed, catalog.version());
         }
         changed(entry);
     }

@@ -6,12 +6,14 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Takes removals of participants wherever audio still goes. A follower may have lost an entry, or no longer be heard
@@ -27,80 +29,82 @@ final class UrgentRemovals {
     /** Some 16 datagrams. If more are lacked they take turns, but each is first sent at once. */
     private static final int REPEATED_BYTES_PER_ROUND = 8 * Datagram.MAX_MESSAGE_BYTES;
 
-    private static final int MAX_REPEATED = 4096;
+    private static final int MAX_KEPT = 4096;
 
     private final Role role;
     private final Collection<Link> links;
-    private final List<Recent> news = new ArrayList<>();
-    private final Deque<Recent> repeated = new ArrayDeque<>(); // the one that was sent longest ago first
+    /** By the version from which the catalog has had each, or will. None expires: a deaf follower is fed for as long as it asks. */
+    private final NavigableMap<Long, byte[]> kept = new TreeMap<>();
+
+    private final Map<Long, byte[]> news = new LinkedHashMap<>();
     private final Writer out = new Writer();
 
-    private long sentNs;
-
-    /** The catalog has had it from this version on, or will by then. */
-    private record Recent(byte[] written, long version, long untilNs) {}
+    private boolean isAnyLacked;
+    private long lastRepeated;
+    private long roundNs;
 
     UrgentRemovals(Role role, Collection<Link> links) {
         this.role = role;
         this.links = links;
     }
 
-    void add(RemovedParticipant removed, long version, long now) {
+    void add(RemovedParticipant removed, long version) {
         if (role == Role.BROKER || role == Role.BRIDGE) {
             Entry.write(out.clear().varint(version), removed);
-            news.add(new Recent(out.toBytes(), version, now + FED_FOR_NS));
+            news.put(version, out.toBytes());
         }
     }
 
+    /** While every follower has them all it sets no timer, since whatever brings a follower or a frame brings a tick. */
     long onTick(long now) {
-        if (now >= dueNs()) {
-            sentNs = now;
-            repeated.removeIf(each -> now >= each.untilNs());
+        if (now >= dueNs() && !(news.isEmpty() && kept.isEmpty())) {
+            roundNs = now;
             List<Link> fed = links.stream()
                     .filter(link -> link.role() != Role.BROKER && Topology.follows(link.role(), role))
                     .filter(link -> link.silentNs() < FED_FOR_NS && !link.hasNoCatalog())
                     .toList();
-            List<Recent> round =
+            Map<Long, byte[]> round =
                     nextRound(fed.stream().mapToLong(Link::catalogVersion).min().orElse(Long.MAX_VALUE));
+            isAnyLacked = !round.isEmpty();
             fed.forEach(link -> send(link, round));
         }
-        return dueNs();
+        return isAnyLacked || !news.isEmpty() ? dueNs() : Long.MAX_VALUE;
     }
 
     private long dueNs() {
-        if (news.isEmpty()) {
-            return repeated.isEmpty() ? Long.MAX_VALUE : sentNs + AGAIN_NS;
-        }
-        return sentNs + NEWS_EVERY_NS;
+        return roundNs + (news.isEmpty() ? AGAIN_NS : NEWS_EVERY_NS);
     }
 
-    private List<Recent> nextRound(long versionThatAllHave) {
-        List<Recent> round = new ArrayList<>(news);
-        int bytes = 0;
-        for (int left = repeated.size(); left > 0 && bytes < REPEATED_BYTES_PER_ROUND; left--) {
-            Recent next = repeated.removeFirst();
-            repeated.addLast(next);
-            if (next.version() > versionThatAllHave) {
-                round.add(next);
-                bytes += next.written().length;
-            }
+    private Map<Long, byte[]> nextRound(long versionThatAllHave) {
+        Map<Long, byte[]> round = new LinkedHashMap<>(news);
+        long turn = Math.max(lastRepeated, versionThatAllHave);
+        Iterator<Map.Entry<Long, byte[]>> inTurn = Stream.concat(
+                        kept.tailMap(turn, false).entrySet().stream(),
+                        kept.subMap(versionThatAllHave, false, turn, true).entrySet().stream())
+                .iterator();
+        for (int bytes = 0; bytes < REPEATED_BYTES_PER_ROUND && inTurn.hasNext(); ) {
+            Map.Entry<Long, byte[]> next = inTurn.next();
+            round.put(next.getKey(), next.getValue());
+            lastRepeated = next.getKey();
+            bytes += next.getValue().length;
         }
-        repeated.addAll(news);
+        kept.putAll(news);
         news.clear();
-        while (repeated.size() > MAX_REPEATED) {
-            repeated.removeFirst();
+        while (kept.size() > MAX_KEPT) {
+            kept.pollFirstEntry();
         }
         return round;
     }
 
-    private void send(Link to, List<Recent> round) {
-        long has = to.catalogVersion();
-        Iterator<Recent> lacked =
-                round.stream().filter(each -> each.version() > has).iterator();
+    private void send(Link to, Map<Long, byte[]> round) {
+        Iterator<byte[]> lacked = round.entrySet().stream()
+                .filter(each -> each.getKey() > to.catalogVersion())
+                .map(Map.Entry::getValue)
+                .iterator();
         while (lacked.hasNext()) {
             out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.URGENT_REMOVALS);
             while (lacked.hasNext() && out.length() < Datagram.MAX_MESSAGE_BYTES / 2) {
-                out.raw(lacked.next().written());
+                out.raw(lacked.next());
             }
             to.send(out);
         }

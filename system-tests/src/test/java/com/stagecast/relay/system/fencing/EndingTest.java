@@ -144,6 +144,20 @@ class EndingTest {
     }
 
     @Test
+    void aRemovalOutlastsALongDeafnessThatTurnsToMuteness() {
+        stage.cluster.ok(new Write.AssignCells(ROOM, List.of("cell-1")));
+        stage.harm((from, to, _) -> to.startsWith("cell-1-") && from.matches("registry.*|broker.*") ? Harm.LOST : 0);
+        stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cell-1"));
+        stage.world.runFor(7 * SECOND);
+        int heard = stage.heardBy("cell-1").size();
+
+        stage.harm((from, to, _) -> from.startsWith("cell-1-") && to.matches("registry.*|broker.*") ? Harm.LOST : 0);
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.heardBy("cell-1").size() - heard).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void theEndOfARoomHoldsInACellThatIsStillFedButNoLongerHeard() {
         stage.harm((from, to, _) -> from.startsWith("cell-1-") && to.matches("registry.*|broker.*") ? Harm.LOST : 0);
         stage.world.runFor(SECOND);
