@@ -185,7 +185,7 @@ final class Admission {
         Claims claims = admitted.claims();
         Receipt shown = checked.receipt();
         Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
-        long datedMs = catalog.admitsFromMs(admitted.room(), claims.participant());
+        long datedMs = rules.dateOf(admitted);
         Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, checked.token());
         Reason objection = rules.objection(pass);
         if (objection != null || seats.isFull()) {

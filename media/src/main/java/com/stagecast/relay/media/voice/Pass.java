@@ -9,12 +9,17 @@ import com.stagecast.relay.protocol.wire.Writer;
  * Who was admitted to which room. It is what a ticket holds, so any server of the cell can seat its bearer unaided.
  *
  * @param generation of the assignment that the directory committed, or 0 until it has
- * @param issuedAtMs the oldest date of a token that would have been admitted then, so any later removal bars it
+ * @param issuedAtMs the date by which removals judge it: see {@link Rules#dateOf}
  * @param token the digest of the token that was shown, which receipts name
  */
 record Pass(long room, String participant, long generation, long issuedAtMs, long token) {
     Seat.At assignment() {
         return new Seat(room, participant).at(generation);
+    }
+
+    /** Whether both come from one join. */
+    boolean isLike(Pass other) {
+        return assignment().equals(other.assignment()) && token == other.token;
     }
 
     boolean isCanary() {

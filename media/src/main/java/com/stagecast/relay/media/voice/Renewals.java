@@ -105,7 +105,7 @@ final class Renewals {
     }
 
     void prolong(Seat seat, @Nullable Shown shown) {
-        if (shown != null && shown.pass().equals(seat.pass())) {
+        if (shown != null && shown.pass().isLike(seat.pass())) {
             seat.renewedNs = Math.max(seat.renewedNs, shown.renewedNs());
         } else {
             env.counters().dropped("bad_ticket").increment();

@@ -5,6 +5,8 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.ClusterClock;
+import com.stagecast.relay.core.token.Bearer;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Reason;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,18 @@ final class Rules {
         }
         boolean mayStay = self().drainByMs() == 0 && (cellDrainByMs() == 0 || wallMs < drainByMs());
         return mayStay ? null : objection;
+    }
+
+    /** A new session goes by its token's date, since this catalog may lack a removal that the token came after. */
+    long dateOf(Bearer.Admitted admitted) {
+        Claims claims = admitted.claims();
+        long statedMs = Math.min(claims.issuedAtMs(), clock.nowMs() + Claims.LEEWAY_MS);
+        return Math.max(statedMs, catalog.admitsFromMs(admitted.room(), claims.participant()));
+    }
+
+    /** The date for a session that knows of every earlier removal. Any later one then bars it, whatever the clocks say. */
+    long strictDateOf(Pass pass) {
+        return Math.min(pass.issuedAtMs(), catalog.admitsFromMs(pass.room(), pass.participant()));
     }
 
     boolean isRemoved(Pass pass) {

@@ -28,10 +28,14 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     /** Rises in each round in which it stands by and plays, and falls in the others. */
     byte roundsPlayed;
 
+    /** How many rounds running its room has been fed, counted only until its date has been made strict. */
+    byte roundsFed;
+
+    long issuedAtMs;
+
     /** Whether the present drain has asked it to move. */
     boolean wasAskedToMove;
 
-    private final long issuedAtMs;
     private final long token;
     private byte[] wholeToken = NO_TOKEN; // the proof by which this seat ends an older one in another cell
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes

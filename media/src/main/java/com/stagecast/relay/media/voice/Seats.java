@@ -33,6 +33,9 @@ final class Seats {
     /** Two seconds, by which time a failover has taken the seat. */
     private static final int ROUNDS_TO_LIST_A_STANDBY = 4;
 
+    /** A second and a half, which is longer than a feed seems alive after a cut. Removals come wherever audio does. */
+    private static final int ROUNDS_TO_KNOW_OF_REMOVALS = 4;
+
     final Audiences audiences;
     final Renewals renewals;
 
@@ -252,9 +255,19 @@ final class Seats {
         } else if (drainIsOver) {
             close(seat, Reason.DRAINING);
         } else {
+            tightenDate(seat);
             seat.tend(nowNs);
             if (seat.state() == Seat.State.STANDING_BY) {
                 listWhilePlaying(seat, nowNs);
+            }
+        }
+    }
+
+    private void tightenDate(Seat seat) {
+        if (seat.roundsFed < ROUNDS_TO_KNOW_OF_REMOVALS) {
+            seat.roundsFed = (byte) (audiences.isFeedAlive(seat.audience.room) ? seat.roundsFed + 1 : 0);
+            if (seat.roundsFed == ROUNDS_TO_KNOW_OF_REMOVALS) {
+                seat.issuedAtMs = rules.strictDateOf(seat.pass());
             }
         }
     }

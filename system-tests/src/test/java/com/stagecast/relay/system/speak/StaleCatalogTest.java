@@ -96,6 +96,32 @@ class StaleCatalogTest {
     }
 
     @Test
+    void aRemovalThatACellLearnsLateDoesNotEndSomebodyWithALaterToken() {
+        stage.ann(SpeakerOptions.DEFAULT);
+        new Fan(stage.cluster.token("keeps it fed", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(2 * SECOND);
+        Set<Address> cell = addresses(node -> node.cell().equals(MUTE_CELL));
+        Set<Address> core = addresses(node -> node.cell().isEmpty());
+        stage.lost = (from, to) -> core.contains(from) && cell.contains(to);
+        stage.cluster.ok(new Write.RemoveParticipant(Stage.ROOM, "fan"));
+        stage.run(100 * MS);
+        long aheadMs = (stage.cluster.wallMs() / 1000 + 61) * 1000;
+        stage.run((aheadMs - Claims.LEEWAY_MS - stage.cluster.wallMs()) * MS);
+        Fan fan = new Fan(
+                stage.cluster.token(new Claims("fan", Stage.ROOM, Claims.Access.LISTENER, aheadMs, aheadMs + 60_000)));
+        stage.run(200 * MS);
+
+        stage.lost = (_, _) -> false;
+        stage.run(4 * SECOND);
+
+        assertThat(fan.ended).isNull();
+        assertThat(fan.frames).isPositive();
+        stage.cluster.ok(new Write.RemoveParticipant(Stage.ROOM, "fan"));
+        stage.run(100 * MS);
+        assertThat(fan.ended).isEqualTo(Cause.REMOVED);
+    }
+
+    @Test
     void aCellThatCannotFetchARemovalDoesNotLetTheParticipantBackIn() {
         String token = stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER);
         stage.ann(SpeakerOptions.DEFAULT);
