@@ -84,6 +84,15 @@ final class RtpStream {
         }
     }
 
+    /**
+     * Nothing of it can be aired just now. It begins its counts anew, as a twin that has only just started does, since twins
+     * learn of each other's wraps and restarts only from what is aired.
+     */
+    void forgetCounts() {
+        highest = -1;
+        newest = null;
+    }
+
     /** Leaves the encoder that it waits with for this packet's, if that is the one on air. */
     boolean turnsTo(RtpPacket packet, @Nullable Aired aired) {
         if (!waiting || aired == null || !isTwin(packet, packet.header().indexNear(aired.count()), aired)) {

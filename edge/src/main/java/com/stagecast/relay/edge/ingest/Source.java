@@ -68,6 +68,9 @@ public final class Source implements Session, SpeakerEvents {
         if (durationUs(packet.payload()) > 0) {
             boolean waited = stream.isWaiting();
             stream.offer(packet, speaker.aired(), speaker.missedNs(), this::send);
+            if (speaker.grant() == 0) {
+                stream.forgetCounts();
+            }
             if (stream.isWaiting()) {
                 speaker.holdBack();
                 count(null);

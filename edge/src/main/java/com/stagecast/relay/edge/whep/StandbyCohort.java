@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** A {@link Cohort} on its standby. */
@@ -86,6 +87,12 @@ final class StandbyCohort {
 
     /** Returns whether it has sent for so long that the players are to be this server's own. */
     boolean tend(boolean ownerIsAway, long nowNs) {
+        if (covering || ownerIsAway) {
+            List.copyOf(wards).forEach(Ward::endIfRemoved);
+        }
+        if (wards.isEmpty()) {
+            return false;
+        }
         if (!covering && ownerIsAway && !stream.tracks.isEmpty() && nowNs >= trustUntilNs) {
             env.counters().get("whep_takeovers_total").increment();
             coveringSinceNs = nowNs;

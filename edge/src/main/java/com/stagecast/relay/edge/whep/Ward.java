@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Another server's player, on its standby. */
@@ -19,6 +20,7 @@ final class Ward implements Connection.Events {
     private final Connection connection;
     private @Nullable Track track;
     private byte[] pass = new byte[0];
+    private BooleanSupplier removed = () -> false;
     private List<Address> ownersPath = List.of();
     private long expectedNs;
     private boolean ended;
@@ -97,12 +99,21 @@ final class Ward implements Connection.Events {
             cohort.stream.follow(Cohort.Mark.read(in, nowNs));
             track = new Track(standby.env, connection, Format.read(in, nowNs), numbering.ownShare());
             pass = in.bytes();
+            removed = standby.voice.local().removalOf(pass);
             ownersPath = in.list(Reader::address);
             cohort.stream.tracks.add(track);
             updatePatience();
             connection.ice().release();
         }
         return true;
+    }
+
+    /** It has no seat here for a removal to end, and its owner may be dead. */
+    void endIfRemoved() {
+        if (track != null && removed.getAsBoolean()) {
+            track.report(true);
+            end();
+        }
     }
 
     void updatePatience() {

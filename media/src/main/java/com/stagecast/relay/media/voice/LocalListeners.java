@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class LocalListeners {
     private final Env env;
     private final Admission admission;
     private final Seats seats;
+    private final Rules rules;
     private final Audiences audiences;
 
     /** What becomes of a seat. */
@@ -84,7 +86,8 @@ public final class LocalListeners {
         void takeOver();
     }
 
-    LocalListeners(Env env, Admission admission, Seats seats) {
+    LocalListeners(Env env, Admission admission, Seats seats, Rules rules) {
+        this.rules = rules;
         this.env = env;
         this.admission = admission;
         this.seats = seats;
@@ -107,6 +110,12 @@ public final class LocalListeners {
         Application application = new Application(events);
         env.post(() -> application.resume(pass));
         return application;
+    }
+
+    /** Tells at any time whether the bearer of this pass has been removed, for one who is sent audio with no seat here. */
+    public BooleanSupplier removalOf(byte[] pass) {
+        Pass read = Pass.read(pass);
+        return () -> rules.isRemoved(read);
     }
 
     /** Stands by for the bearer of a {@link PairedHandle#ticket}. */

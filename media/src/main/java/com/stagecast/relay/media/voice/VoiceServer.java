@@ -55,7 +55,7 @@ public final class VoiceServer implements Machine {
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace);
         door = new Door(context, mesh, roster.peers());
         remote = new RemoteListeners(context, mesh.catalog(), admission, seats, pace, roster.standbys(), door);
-        local = new LocalListeners(env, admission, seats);
+        local = new LocalListeners(env, admission, seats, rules);
         egress = new Egress(env.counters(), audiences, roster.peers(), mesh.catalog());
         second = new Second(env, mesh, context.self());
         mesh.serve(remote);

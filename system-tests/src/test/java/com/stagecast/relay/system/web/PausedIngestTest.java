@@ -3,6 +3,7 @@ package com.stagecast.relay.system.web;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.protocol.env.Address;
@@ -74,6 +75,25 @@ class PausedIngestTest {
         studio.run(4000);
 
         assertThat(studio.framesOf('A')).as("a second, and the 400 ms before").isBetween(25L, 70L);
+    }
+
+    /** The encoder's sequence wraps before the second twin begins, and the first then gets each packet later. */
+    @Test
+    void twinsThatHaveWaitedForTheFloorPlayNothingTwice() {
+        studio.cluster.ok(new Write.GrantFloor("final", "other"));
+        Studio.Encoder encoder = studio.new Encoder('A', 1, 1234, false);
+        Node twin = studio.new Encoder('B', 2, 1234, false).node;
+        encoder.countFrom(65_480);
+        encoder.on = true;
+        studio.run(2000);
+        encoder.alsoSendTo(twin);
+        studio.run(1000);
+
+        studio.heldNs = to -> to.equals(rtpOf(encoder.node)) ? 80 * MS : 0;
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(2000);
+
+        assertThat(studio.mediaTimesUs()).hasSizeGreaterThan(50).doesNotHaveDuplicates();
     }
 
     /** So that the packet that comes first afterwards is now the main's and now the backup's. */

@@ -50,7 +50,7 @@ final class Studio {
     private final List<Address> apps = new ArrayList<>();
     private final List<Heard> heard = new ArrayList<>();
 
-    private record Heard(char source, long playedNs) {}
+    private record Heard(char source, long playedNs, long mediaUs) {}
 
     /** An RTP encoder, whose packets are lost on the way while it is not {@code on}. */
     final class Encoder implements Client {
@@ -209,6 +209,10 @@ final class Studio {
                 .collect(Collectors.joining());
     }
 
+    List<Long> mediaTimesUs() {
+        return heard.stream().map(Heard::mediaUs).toList();
+    }
+
     long framesOf(char source) {
         return heard.stream().filter(frame -> frame.source() == source).count();
     }
@@ -237,6 +241,6 @@ final class Studio {
     }
 
     private void onFrame(Frame frame) {
-        heard.add(new Heard((char) frame.payload()[1], now()));
+        heard.add(new Heard((char) frame.payload()[1], now(), frame.mediaUs()));
     }
 }

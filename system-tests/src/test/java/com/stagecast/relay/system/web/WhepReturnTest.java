@@ -224,6 +224,38 @@ class WhepReturnTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void aRemovalEndsItOnAStandbyThatHasYetToAdoptIt(long afterMs) throws Exception {
+        Show show = new Show(1);
+        show.edges.kill(show.owner);
+        show.run(afterMs);
+
+        show.cluster.ok(new Write.RemoveParticipant(Show.ROOM, "fan"));
+        long answeredNs = show.cluster.world().nowNs();
+        show.run(3000);
+
+        assertThat(show.packets).noneMatch(packet -> packet.captureNs() > answeredNs + 50 * Timing.MS);
+    }
+
+    /** The owner never learns what the standby sent, so only a new share keeps its next run off those indexes. */
+    @Test
+    void aStandbyThatHasForgottenWhatItSentUsesNoIndexAgain() throws Exception {
+        Show show = new Show(1);
+        for (int turn = 0; turn < 2; turn++) {
+            show.packets.removeIf(packet -> packet.from().equals(Show.portOf(show.owner)));
+            int before = show.packets.size();
+            show.edges.pause(show.owner, 1000 * Timing.MS);
+            show.run(900);
+            assertThat(show.packets).hasSizeGreaterThan(before + 30);
+            show.edges.kill(show.standby);
+            show.edges.start(show.standby);
+            show.run(7000);
+        }
+
+        assertThat(show.packets).extracting(Packet::index).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void noIndexIsUsedTwiceThroughRestartsPausesAndCuts(long seed) throws Exception {
         Show show = new Show(seed);
