@@ -16,7 +16,9 @@ It then led alone, lacked the ten rooms, and acknowledged writes that the others
 **With the old cluster file too** it knows nobody to ask. `Solitude` notes where its log stood when it first started alone, which its later elections do not change. A leader, a candidate or a starting member
 whose log goes further shows that it is outgrown. It then refuses them, so that its higher term cannot pass for the longest log, and its node stops until it has the present file.
 
-**Left.** What it acknowledges before anybody reaches it is lost, as is all that it takes if it has since been taken out of the group. Until then all that it sees is what a restarted group of one sees.
-`anImageWithItsOldClusterFileTakesNoWriteOutOfReach` is expected to fail.
+A registry on such an image [takes no write](bug-replaced-registry-returns.md), since the brokers and directories have had a later catalog, and keep that on disk.
+
+**Left.** What a directory acknowledges before another member reaches it is lost. Until then its disk and file are those of a restarted group of one. Its catalog names members that its file lacks,
+but so does that of a lone member which has just been restored on a new host, or has replaced the others, and must serve. `anImageWithItsOldClusterFileTakesNoWriteOutOfReach` is expected to fail.
 
 **Tests.** `LostDiskTest.aDiskFromWhenItsMemberWasAloneFoundsNoSecondGroup`, `anImageWithItsOldClusterFileStopsOnceItsGroupReachesIt`.

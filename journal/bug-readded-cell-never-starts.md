@@ -6,14 +6,15 @@
 
 **Cause.** `keys issue` took the old nodes' folders in `keys/` for a group that still existed, and marked every new member as a newcomer.
 
-**Fix.** Once the registry has removed the cell, `cluster remove-cell` notes that in those folders, and they no longer count. The note goes when such a node is added or issued keys again, since it may bring the records back.
+A new cluster whose nodes were renamed between `init` and their first start waited in the same way.
 
-`cluster add-node` asks the registry, and takes the mark off a cell's directory if the registry has no node of that cell. That covers a removal through the API.
+**Fix.** Empty newcomers ask their cluster. The registry keeps which cells have a directory (`FoundedCells`): it notes one that it sees at work, and strikes it off with its cell. After a restore it knows only of those that it has removed since.
+A registry of newcomers goes by the word that it needs [to begin a catalog](bug-wiped-registry-seeds-afresh.md).
+
+**Tried.** Having `remove-cell` and `add-node` change the marks in `keys/`. That missed removals through the API, and `add-node` took a cell that a restore had lost for a removed one, whose newcomer could then found a second directory beside the first.
 
 **Rejected.** Going by the cluster file alone. Nodes that have left it may still be at work, and their replacements would found a second directory.
 
-**Left.** If neither command is run in the folder with the secrets, the successor waits until `records restore --empty`.
+**Cost.** A command in the registry's log, and a list in its snapshot. A cell that an older build removed, or one that was removed before a restore, needs `records restore --cell NAME --empty`.
 
-**Cost.** One more file in `keys/NODE/`.
-
-**Test.** `RestoreTest.aCellThatWasRemovedIsFoundedAgainByNewNodes`; `aCellThatWasRemovedAndCameBackOnItsOldNodesIsNotFoundedAgain` guards the other side. `RecordsCommandTest.addingACellThatTheRegistryLacksLetsItsDirectoryBeFounded`.
+**Tests.** `DirectoryHistoryTest.aCellThatWasRemovedIsFoundedAgainByItsNewcomers`, and the two after it for the other side. `RestoreTest.aClusterWhoseNodesWereRenamedBeforeItsFirstStartIsFounded`.

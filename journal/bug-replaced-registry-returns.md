@@ -8,9 +8,12 @@
 
 **Fix.** `Lineage`: a leader logs nothing while a broker or another member claims a version that it lacks. That also stops a registry whose records were put back beside running nodes. A cell's word is not taken, since one cell could then stop all writes.
 
-**Cost.** A leader holds its commands for the moment in which a follower has applied an entry first.
+Nobody dials it once its members are removed from the cluster, or in its first moments. So a leader also takes a write only if, in the last second, some broker or directory has said that it never had a later catalog.
+Reads and `add-node` need no such word: a member that the catalog lacks is dialled by nobody until it has added itself. A first try held that up too, and such a leader never came back.
 
-**Left.** Nobody dials it once its members are removed from the cluster, or in its first moments. It then sees what a registry sees that is first back from a power cut, and to refuse would stop every registry whose brokers are down.
-`aRegistryThatWasReplacedAndRemovedTakesNoWrite` is expected to fail.
+**Cost.** A leader holds its commands for the moment in which a follower has applied an entry first. With every broker and every directory down or out of reach, writes get 503.
 
-**Test.** `EnrolmentTest.aRegistryThatWasReplacedOnOtherHostsTakesNoWriteOnceItIsDialled`.
+**Left.** If a broker or a directory comes back with it, on its old disk and cluster file, and reaches no newer node, the two see just what is left of a cluster after a power cut. Only the word of most cells could tell them apart,
+and to wait for that would let one dead cell of two stop every write. `norDoesOneThatComesBackWithABrokerOfItsOwn` is expected to fail.
+
+**Tests.** `EnrolmentTest.aRegistryThatWasReplacedOnOtherHostsTakesNoWriteOnceItIsDialled`, `aRegistryThatWasReplacedAndRemovedTakesNoWrite`.

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
@@ -27,12 +28,14 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A real registry of one member with its API on a free port. Its log is in memory, and its other nodes never start. */
+/** A real registry of one member with its API on a free port. Its log is in memory, and its other nodes never start.
+ * A directory that the catalog lacks follows it, since a registry that nobody follows takes no write. */
 final class SoloRegistry implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     private final Minter minter = new Minter(SigningKey.generate(new Random(1)));
     private final MachineLoop loop = MachineLoop.bind("registry", Address.of(ANY_PORT));
+    private final MachineLoop follower = MachineLoop.bind("follower", Address.of(ANY_PORT));
     private final NodeContext context;
     private final Registry registry;
     private ApiServer server;
@@ -43,14 +46,19 @@ final class SoloRegistry implements AutoCloseable {
                 node("broker-a", Role.BROKER, "", Lane.A),
                 node("broker-b", Role.BROKER, "", Lane.B),
                 node("voice", Role.VOICE, "east", Lane.A));
-        Provision keys = Provision.of(SigningKey.generate(new Random(2)), nodes.getFirst());
+        SigningKey clusterKey = SigningKey.generate(new Random(2));
+        Provision keys = Provision.of(clusterKey, nodes.getFirst());
         context = new NodeContext(loop, nodes.getFirst(), new Keyring(keys), nodes, new JwksTokens(minter.jwks()));
         registry = loop.start(env -> new Registry(context, state -> new SoloLog(env, state)));
+        Node stranger = node("stranger", Role.DIRECTORY, "elsewhere", Lane.A);
+        Keyring own = new Keyring(Provision.of(clusterKey, stranger));
+        follower.start(env -> new Mesh(new NodeContext(env, stranger, own, nodes, (_, _) -> null), Role.DIRECTORY));
         server = ApiServer.start(context, registry, ANY_PORT, null);
     }
 
     Node node(String name, Role role, String cell, Lane lane) {
-        return new Node(name, List.of(role), cell, lane, false, "home", name, loop.address(), 10, 0);
+        Address first = loop.address().withPort(loop.address().port() - Role.REGISTRY.ordinal());
+        return new Node(name, List.of(role), cell, lane, false, "home", name, first, 10, 0);
     }
 
     /** Forgets all that is not in the log, as a change of leader does. The API gets another port. */
@@ -85,6 +93,7 @@ final class SoloRegistry implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        follower.close();
         loop.close();
     }
 

@@ -12,11 +12,19 @@ import java.util.function.Supplier;
  *
  * @param file the nodes of the cluster file as it is now
  * @param heapBytes the most that the node's process may use, for all of its roles
+ * @param rememberedVersion of the catalog that the node had before it started, as far as its disk says; or 0
  */
-public record NodeContext(Env env, Node self, Keyring keys, Supplier<List<Node>> file, Tokens tokens, long heapBytes) {
+public record NodeContext(
+        Env env,
+        Node self,
+        Keyring keys,
+        Supplier<List<Node>> file,
+        Tokens tokens,
+        long heapBytes,
+        long rememberedVersion) {
     /** For a cluster file that does not change. */
     public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens, long heapBytes) {
-        this(env, self, keys, () -> seeds, tokens, heapBytes);
+        this(env, self, keys, () -> seeds, tokens, heapBytes, 0);
     }
 
     /** For a role whose memory has no limit. */

@@ -35,6 +35,7 @@ final class Proposals implements ReplicatedLog {
     private long bytesInFlight;
     private long nextCall;
     private volatile String trouble = "";
+    private volatile boolean letFound;
 
     /** @param submitter one thread, which keeps commands in order and may block on Ratis's locks */
     Proposals(Env env, Supplier<@Nullable Engine> running, Executor submitter, Fellows fellows) {
@@ -108,6 +109,28 @@ final class Proposals implements ReplicatedLog {
     public boolean mayHaveLostAll() {
         Engine engine = running.get();
         return engine == null || engine.applier.historyStart() == 0;
+    }
+
+    @Override
+    public long historyStart() {
+        Engine engine = running.get();
+        return engine != null && engine.isLed() ? engine.applier.historyStart() : NO_HISTORY;
+    }
+
+    @Override
+    public boolean lacksFounder() {
+        Engine engine = running.get();
+        return engine != null && engine.gate.lacksFounder();
+    }
+
+    @Override
+    public void letFound() {
+        letFound |= lacksFounder();
+    }
+
+    /** Any thread may ask. */
+    boolean isLetFound() {
+        return letFound;
     }
 
     @Override

@@ -165,10 +165,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     /**
      * Returns when this member is closed, when it has left a history that is replaced, when the order that it stood by for is
-     * gone, or when the keys have changed, which no connection that is open may outlive.
+     * gone, when it is let found its group, or when the keys have changed, which no connection that is open may outlive.
      */
     private Memory live(Replica state, Memory memory) throws IOException, InterruptedException {
-        Setup setup = this.setup.renewed(file.get(), state.appliedIndex() >= 0);
+        boolean letFound = proposals.isLetFound();
+        Setup setup = this.setup.renewed(file.get(), state.appliedIndex() >= 0, letFound);
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
@@ -198,7 +199,9 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                 running = engine;
                 if (closing.getCount() > 0) {
                     new Upkeep(setup, engine, state, directory)
-                            .run(() -> keys.current().equals(keysInForce) && !(standsBy && gate.hasFloor()));
+                            .run(() -> keys.current().equals(keysInForce)
+                                    && !(standsBy && gate.hasFloor())
+                                    && letFound == proposals.isLetFound());
                 }
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
                     Throwable fault = engine.fault.join();

@@ -31,13 +31,13 @@ record Setup(
         Tuning tuning) {
 
     /** For the next start of the log in this process. A member that has had records founds no group, whatever its disk has. */
-    Setup renewed(List<Member> file, boolean hadRecords) {
+    Setup renewed(List<Member> file, boolean hadRecords, boolean letFound) {
         boolean listed = file.stream().anyMatch(member -> member.name().equals(name));
         return new Setup(
                 group,
                 name,
                 listed ? file : seeds,
-                newcomer || hadRecords,
+                (newcomer && !letFound) || hadRecords,
                 bind,
                 path,
                 counters,

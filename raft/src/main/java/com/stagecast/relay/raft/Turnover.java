@@ -217,9 +217,8 @@ final class Turnover {
         Archive base = backup == null ? left : backup;
         List<byte[]> entries = new ArrayList<>(base.entries());
         entries.add(Entry.RECOVERED.with(new Writer().u64(term).toBytes()));
-        if (backup != null) {
-            replica.salvage(left).forEach(command -> entries.add(Entry.COMMAND.with(command)));
-        }
+        Archive replaced = backup == null ? Archive.empty(base.group()) : left;
+        replica.salvage(replaced).forEach(command -> entries.add(Entry.COMMAND.with(command)));
         // It lists no members, so the cluster file decides who they are.
         TermIndex start = TermIndex.valueOf(term, startIn(term));
         Archive records = new Archive(

@@ -83,11 +83,6 @@ public record ClusterDir(Path path) {
         SafeFiles.writePublic(relayUrlFile(), url + "\n");
     }
 
-    /** Tells {@link #issueKeys} that the registry has removed this cell. */
-    public void noteRemovalOf(String cell) throws IOException {
-        Newcomers.noteRemoval(cell, path.resolve("keys"));
-    }
-
     /** Waits until no other process is changing the keys, or starting or stopping nodes. Close it to let the next go on. */
     public Closeable lock() throws IOException {
         FileChannel file = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);

@@ -93,12 +93,6 @@ final class Api {
         return cluster.dir();
     }
 
-    /** Whether the keys of the cluster that is called come from this folder. A given URL and token may be of any cluster. */
-    boolean dirIssuesKeys() {
-        return (urls.isEmpty() || System.getenv(TOKEN_VARIABLE) == null)
-                && dir().secrets().exist();
-    }
-
     private ApiClient client() throws IOException {
         if (client == null) {
             List<URI> members = urls.isEmpty()

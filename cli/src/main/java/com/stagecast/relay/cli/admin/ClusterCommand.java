@@ -9,8 +9,6 @@ import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
-import com.stagecast.relay.server.keys.Newcomers;
-import com.stagecast.relay.server.keys.NodeKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -85,31 +83,8 @@ public final class ClusterCommand {
             throws IOException {
         ClusterFile file = api.dir().read();
         List<NodeConfig> added = names.stream().map(file::node).toList();
-        if (api.dirIssuesKeys()) {
-            letNewCellsFound(api, file, added);
-        }
         for (NodeConfig config : added) {
-            if (api.dirIssuesKeys()) {
-                Newcomers.noteReturn(api.dir().keys(config.name()));
-            }
             api.run(new Write.PutNode(config.node()));
-        }
-    }
-
-    /** Their keys were issued with no way to know that an earlier cell of that name has been removed. */
-    private static void letNewCellsFound(Api api, ClusterFile file, List<NodeConfig> added) throws IOException {
-        for (NodeConfig member : file.nodes(Role.DIRECTORY)) {
-            String cell = member.node().cell();
-            NodeKeys keys = api.dir().keys(member.name());
-            if (added.stream().anyMatch(each -> each.node().cell().equals(cell))
-                    && keys.newcomerIn().contains(Role.DIRECTORY)
-                    && api.call(new Read.GetCluster()).nodes().stream()
-                            .noneMatch(each -> each.cell().equals(cell))) {
-                Newcomers.letFound(keys);
-                api.note(member.name() + " may now found the directory of " + cell
-                        + ". If its keys are on its host already, copy " + keys.newcomerFile()
-                        + " again and restart it.");
-            }
         }
     }
 
@@ -141,9 +116,6 @@ public final class ClusterCommand {
     @Command(name = "remove-cell", description = "Remove a cell and its nodes. Drain it first.")
     void removeCell(@Mixin Api api, @Parameters(paramLabel = "CELL") String cell) throws IOException {
         api.run(new Write.RemoveCell(cell));
-        if (api.dirIssuesKeys()) {
-            api.dir().noteRemovalOf(cell);
-        }
     }
 
     @Command(

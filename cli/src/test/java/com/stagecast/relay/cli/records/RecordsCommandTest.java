@@ -78,31 +78,6 @@ class RecordsCommandTest {
         }
     }
 
-    /** The registry never had the cell "east", as if it had been removed from another folder. It still has "west". */
-    @Test
-    void addingACellThatTheRegistryLacksLetsItsDirectoryBeFounded() throws Exception {
-        try (RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE);
-                RunningNode _ = RunningNode.start(dir, "a", Hooks.NONE);
-                RunningNode b = RunningNode.start(dir, "b", Hooks.NONE)) {
-            while (!b.whyNotReady().isEmpty()) {
-                Thread.sleep(20);
-            }
-            InetAddress host = InetAddress.getLoopbackAddress();
-            layout.add("old", host, "east", Lane.A, false, List.of(Role.BRIDGE, Role.VOICE, Role.DIRECTORY));
-            layout.add("old-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
-            ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
-            layout.add("east-2", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
-            layout.add("west-2", host, "west", Lane.A, false, List.of(Role.DIRECTORY));
-            ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
-            assertThat(dir.keys("east-2").newcomerIn()).containsExactly(Role.DIRECTORY);
-
-            assertThat(run("cluster", "add-node", "west-2", "east-2").status()).isZero();
-        }
-
-        assertThat(dir.keys("east-2").newcomerIn()).isEmpty();
-        assertThat(dir.keys("west-2").newcomerIn()).containsExactly(Role.DIRECTORY);
-    }
-
     private Ended run(String... arguments) throws Exception {
         Process command = Jvm.LIGHT
                 .running(Main.class)

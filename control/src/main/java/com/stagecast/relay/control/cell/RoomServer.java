@@ -26,6 +26,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -107,6 +108,12 @@ public final class RoomServer implements Machine, CellRecords {
         upkeep = new Upkeep(
                 directory, mesh.catalog(), committer, lookout, server -> stewardship.isCutOff(VOICE_SERVERS, server));
         mesh.on(Topic.DIRECTORY, this::onMessage);
+        mesh.histories().claim(log::historyStart);
+        mesh.on(Topic.FOUNDING, (from, _) -> {
+            if (from.role() == Role.REGISTRY) {
+                log.letFound();
+            }
+        });
     }
 
     public Catalog catalog() {
@@ -123,6 +130,9 @@ public final class RoomServer implements Machine, CellRecords {
         long now = env.nowNs();
         if (now >= roundAtNs) {
             roundAtNs = now + Upkeep.ROUND_NS;
+            if (log.lacksFounder()) {
+                mesh.links(Role.REGISTRY).forEach(member -> member.send(new Writer().choice(Topic.FOUNDING)));
+            }
             lookout.onRound();
             upkeep.onRound(log.isLeader(), now);
             desk.onRound();

@@ -60,6 +60,9 @@ final class Calls {
     interface Leader {
         /** The version is that of this member's catalog, by which the write was judged. */
         void offer(Command command, long version);
+
+        /** Why a command that was offered may not have been applied. */
+        String whyNot(Command command);
     }
 
     private static final class Open {
@@ -300,10 +303,7 @@ final class Calls {
         if (now >= checkAtNs) {
             checkAtNs = now + CHECK_INTERVAL_NS;
             beingJudged.removeIf(call -> expires(call, now, Problem.UNAVAILABLE, "the cells did not answer in time"));
-            unapplied
-                    .values()
-                    .removeIf(call ->
-                            expires(call, now, Problem.UNAVAILABLE, "no majority of the registry answered in time"));
+            unapplied.values().removeIf(call -> expires(call, now, Problem.UNAVAILABLE, leader.whyNot(call.command)));
             for (Open call :
                     unapplied.values().stream().filter(this::isOvertaken).toList()) {
                 unapplied.remove(call.command.nonce());

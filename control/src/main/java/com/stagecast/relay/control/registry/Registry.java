@@ -45,6 +45,7 @@ public final class Registry implements Machine, Operations {
     private final Calls calls;
     private final RoomShares shares;
     private final Enrolment enrolment;
+    private final Foundings foundings;
     private final Leases leases;
     private final Voters voters;
     private final Franchise franchise;
@@ -90,9 +91,17 @@ public final class Registry implements Machine, Operations {
         secondDevices = new SecondDevices(env, context.tokens(), mesh.catalog(), survey);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
-                env, mesh.clock(), state, voters, judge, barrier, new EndedNames(env, mesh.feed(), state), this::offer);
+                env,
+                mesh.clock(),
+                state,
+                voters,
+                judge,
+                barrier,
+                new EndedNames(env, mesh.feed(), state),
+                new ToLeader());
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
         enrolment = new Enrolment(context, mesh, calls, this);
+        foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh);
         reads = new Reads(
                 env,
@@ -115,6 +124,11 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
         mesh.on(Topic.PROPOSAL, this::onProposal);
+        mesh.on(Topic.FOUNDING, (from, _) -> {
+            if (leading) {
+                foundings.onQuestion(from);
+            }
+        });
     }
 
     /** This member's catalog, which may be behind. */
@@ -199,6 +213,7 @@ public final class Registry implements Machine, Operations {
             voters.forgetTheDeparted();
             if (leading) {
                 franchise.tend(proposer);
+                foundings.tend(proposer);
             }
         }
         return tendAtNs;
@@ -230,14 +245,10 @@ public final class Registry implements Machine, Operations {
         }
     }
 
-    private void offer(Command command, long version) {
-        Link link = mesh.link(leader, Role.REGISTRY);
-        if (leading) {
-            admit(command, version);
-        } else if (link != null) {
-            Command.write(out.clear().choice(Topic.PROPOSAL), command);
-            link.send(out.varint(version));
-        }
+    /** A node may be added regardless, since a member that the catalog lacks is dialled by nobody until then. */
+    private boolean lacksWitness(Command command) {
+        boolean addsNode = command instanceof Command.Call call && call.write() instanceof Write.PutNode;
+        return !(command instanceof Command.Mark) && !addsNode && !lineage.isWitnessed();
     }
 
     private void onProposal(Link from, Reader in) {
@@ -251,7 +262,9 @@ public final class Registry implements Machine, Operations {
     }
 
     private void admit(Command command, long judgedAtVersion) {
-        if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
+        if (lacksWitness(command)) {
+            env.counters().dropped("unwitnessed_write").increment();
+        } else if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
             // The log gives the first answer in place of this one, for as long as it has that.
             String why = "this request id was used so long ago that its answer is forgotten. Nothing was done again";
             proposer.propose(new Command.Refuse(call, Problem.REQUEST_ID_REUSED, why));
@@ -290,6 +303,26 @@ public final class Registry implements Machine, Operations {
         if (voters.onProgress(roomServer, progress)) {
             barrier.wake();
             calls.onProgress();
+        }
+    }
+
+    private final class ToLeader implements Calls.Leader {
+        @Override
+        public void offer(Command command, long version) {
+            Link link = mesh.link(leader, Role.REGISTRY);
+            if (leading) {
+                admit(command, version);
+            } else if (link != null) {
+                Command.write(out.clear().choice(Topic.PROPOSAL), command);
+                link.send(out.varint(version));
+            }
+        }
+
+        @Override
+        public String whyNot(Command command) {
+            return lacksWitness(command)
+                    ? "no broker and no directory follows this registry. Start one, or stop it if it has been replaced"
+                    : "no majority of the registry answered in time";
         }
     }
 

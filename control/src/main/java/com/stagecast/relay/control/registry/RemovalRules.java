@@ -91,13 +91,18 @@ final class RemovalRules {
     private void checkDirectory(Node member, List<Node> going, @Nullable List<String> group) {
         List<Node> working = catalog.nodes(Role.DIRECTORY, member.cell()).stream()
                 .filter(each -> group == null || group.contains(each.name()))
-                .filter(each -> mesh.link(each.name(), Role.DIRECTORY) instanceof Link link && link.isUp())
+                .filter(this::runsDirectory)
                 .toList();
         if (keepsOpenServer(member.cell(), going) && working.equals(List.of(member))) {
             throw conflict(
                     member.name() + " is the last member of its cell's directory that works."
                             + " Repair another, make its successor a member with `stagecast records set-members`, or drain the cell first");
         }
+    }
+
+    private boolean runsDirectory(Node node) {
+        Link link = mesh.link(node.name(), Role.DIRECTORY);
+        return link != null && link.isUp();
     }
 
     private boolean keepsOpenServer(String cell, List<Node> going) {

@@ -195,13 +195,20 @@ class EnrolmentTest {
         assertThat(group.get("core-1").trouble).contains("stop it");
     }
 
-    /** All that it sees is what it would see after a power cut, before any other node is back. */
     @Test
-    @KnownIssue("a write that no running node will get")
     void aRegistryThatWasReplacedAndRemovedTakesNoWrite() {
         assertThat(writeAtTheOldRegistry(BROKER, file(7)))
                 .as("a write that no running node will get")
                 .isInstanceOf(Answer.Failed.class);
+    }
+
+    /** All that it sees is what the part of a cluster sees that is left after a power cut. */
+    @Test
+    @KnownIssue("a write that no running node will get")
+    void norDoesOneThatComesBackWithABrokerOfItsOwn() {
+        startBroker(node("old-broker", 10, Role.BROKER), file(1));
+
+        aRegistryThatWasReplacedAndRemovedTakesNoWrite();
     }
 
     /** The witness has these nodes in a catalog whose version has leapt, as a restore has it do. */
@@ -245,6 +252,7 @@ class EnrolmentTest {
     @Test
     void aRegistryOfOneRemovesTheMemberThatItHasReplacedAndNoOther() {
         start(file(1), file(1, 2));
+        startBroker(file(1));
         world.runFor(5 * SECOND);
 
         for (String name : List.of("core-1", "core-2")) {

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * is on the owning machine's thread.
  */
 public interface ReplicatedLog {
+    long NO_HISTORY = -1;
+
     /** Starts this node's member of a group, around the state that it replicates. */
     interface Opener {
         ReplicatedLog open(ReplicatedState state);
@@ -39,6 +41,19 @@ public interface ReplicatedLog {
     default boolean mayHaveLostAll() {
         return false;
     }
+
+    /** Where a restore or a recovery began this member's history, or else 0. It is {@link #NO_HISTORY} while it is not led. */
+    default long historyStart() {
+        return NO_HISTORY;
+    }
+
+    /** Whether all members are empty, and wait because each was added to a group that may have had records. */
+    default boolean lacksFounder() {
+        return false;
+    }
+
+    /** For a machine that has learnt that no such records exist. */
+    default void letFound() {}
 
     /** Tells an operator who asks for this member's state why its machine cannot serve. The empty text takes that back. */
     default void report(String trouble) {}

@@ -63,7 +63,7 @@ public interface ReplicatedState {
     default void onRecovered(long wallMs) {}
 
     /**
-     * A restore is about to replace some records. Returns commands that carry over what of them must outlive it. This state
+     * A restore is about to replace some records, or a recovery none. Returns commands that carry over what must outlive it. This state
      * stays as it is.
      *
      * @param replaced loads those records into a blank state of this kind

@@ -47,6 +47,7 @@ public final class Link {
     private PeerClock clock = new PeerClock();
     private long heardNs;
     private long catalogVersion = UNCLAIMED;
+    private long rememberedVersion = UNCLAIMED;
     private long heardOfVersion;
     private boolean caughtUp;
     private String build = "";
@@ -109,6 +110,20 @@ public final class Link {
     /** Whether the other end has said, in this session, that it has no catalog. */
     public boolean hasNoCatalog() {
         return catalogVersion == 0;
+    }
+
+    /** The highest catalog version that the other end has, or had before it started. */
+    public long highestVersion() {
+        return Math.max(catalogVersion(), rememberedVersion);
+    }
+
+    /** Whether the other end is there, and has said in this session that it never had a catalog beyond this version. */
+    public boolean vouchesFor(long version) {
+        return isUp() && rememberedVersion != UNCLAIMED && highestVersion() <= version;
+    }
+
+    void remembers(long version) {
+        rememberedVersion = version;
     }
 
     /** The build that the other end says it runs, or the empty text while it is down. */
@@ -194,6 +209,7 @@ public final class Link {
         session = newSession;
         clock = new PeerClock();
         catalogVersion = UNCLAIMED;
+        rememberedVersion = UNCLAIMED;
         heardOfVersion = 0;
         caughtUp = false;
         sessions++;

@@ -55,6 +55,7 @@ public final class Mesh implements Machine {
     private final Vetting vetting;
     private final CatalogFeed feed;
     private final ClusterClock clock;
+    private final Histories histories;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
     private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
     private final Map<Peer, Link> links = new LinkedHashMap<>();
@@ -86,7 +87,13 @@ public final class Mesh implements Machine {
         handshakes = new Handshakes(context, role, this::onArrival);
         feed = new CatalogFeed(context, role, links.values());
         clock = new ClusterClock(env, context.self().name(), role, feed.catalog());
-        feed.watch(change -> nodesChanged |= change.touchesNodes());
+        histories = new Histories(role, feed.catalog());
+        feed.watch(change -> {
+            if (change.touchesNodes()) {
+                nodesChanged = true;
+                histories.review();
+            }
+        });
         on(Topic.PING, this::onPing);
         on(Topic.PONG, this::onPong);
         on(Topic.CATALOG, feed::onMessage);
@@ -104,6 +111,10 @@ public final class Mesh implements Machine {
 
     public ClusterClock clock() {
         return clock;
+    }
+
+    public Histories histories() {
+        return histories;
     }
 
     public void on(Topic topic, Handler handler) {
@@ -227,6 +238,10 @@ public final class Mesh implements Machine {
             start(link, session, first);
         }
         link.heard();
+        if ((topic == Topic.DIRECTORY || topic == Topic.CELL) && histories.isReplaced(link)) {
+            env.counters().dropped("replaced_directory").increment();
+            return;
+        }
         Handler handler = handlers.get(topic);
         if (handler == null) {
             throw new MalformedException("this role reads no such topic");
@@ -389,7 +404,9 @@ public final class Mesh implements Machine {
                 .varint(catalog().version())
                 .text(Build.VERSION)
                 .bool(catalog().hasCaughtUp())
-                .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0));
+                .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0)
+                .varint(context.rememberedVersion())
+                .varint(histories.own() + 1));
     }
 
     private void onPing(Link link, Reader in) {
@@ -401,6 +418,8 @@ public final class Mesh implements Machine {
         link.runs(in.text());
         link.claimsCaughtUp(in.bool());
         link.hasHeardOf(in.varint());
+        link.remembers(in.varint());
+        histories.onClaim(link, in.varint() - 1);
     }
 
     private void onPong(Link link, Reader in) {

@@ -30,6 +30,8 @@ public enum Topic {
     BOOKMARKS,
     /** Who is there, for operators: bridge to broker, and broker to registry. */
     CENSUS,
+    /** A directory's question whether it may begin with no records, and the registry's yes. Neither has a body. */
+    FOUNDING,
     /** A bridge's roll call of its cell's voice servers. */
     ROLL
 }

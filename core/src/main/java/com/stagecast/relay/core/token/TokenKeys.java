@@ -12,6 +12,7 @@ public final class TokenKeys implements Tokens {
     private final Tokens current;
     private final @Nullable Tokens retired;
     private final String history;
+    private final List<Map<String, Object>> former;
 
     /**
      * Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used.
@@ -21,12 +22,17 @@ public final class TokenKeys implements Tokens {
     public TokenKeys(String jwks, String earlier) {
         current = new JwksTokens(jwks);
         List<Map<String, Object>> trusted = keysOf(jwks);
-        List<Map<String, Object>> former = keysOf(earlier).stream()
+        former = keysOf(earlier).stream()
                 .filter(key -> !trusted.contains(key) && isUsable(key))
                 .limit(JwksTokens.MAX_KEYS)
                 .toList();
         retired = former.isEmpty() ? null : new JwksTokens(setOf(former));
         history = setOf(Stream.concat(trusted.stream(), former.stream()).toList());
+    }
+
+    /** Whether a key set has a key that was trusted before, and is not now. */
+    public boolean isAnyRetiredIn(String jwks) {
+        return keysOf(jwks).stream().anyMatch(former::contains);
     }
 
     /** A key set of them all, the newest first. */

@@ -26,6 +26,7 @@ public final class Gate {
     private volatile boolean caughtUp;
     private volatile String waitingFor = "its first answers";
     private volatile boolean vouched;
+    private volatile boolean lacksFounder;
     private volatile List<String> awaited = List.of();
     private @Nullable Census previous;
 
@@ -44,6 +45,7 @@ public final class Gate {
 
     /** Takes a census that began when the member had been up for {@code uptime}. */
     public void onCensus(Census census, Duration uptime) {
+        lacksFounder = census.silent().isEmpty() && census.lacksFounder();
         Optional<String> holder = census.holderOfOrder();
         if (holder.isPresent() || census.isReplaced()) {
             floor = null;
@@ -123,6 +125,11 @@ public final class Gate {
     public long minimumTerm() {
         Floor now = floor;
         return now == null ? 0 : now.term();
+    }
+
+    /** Whether every member has answered, and none has records or may found the group. */
+    public boolean lacksFounder() {
+        return lacksFounder && !caughtUp;
     }
 
     public boolean isCaughtUp() {

@@ -49,17 +49,10 @@ public record NodeKeys(Path folder) {
     }
 
     void markNewcomer(Role role) throws IOException {
-        setNewcomerIn(Stream.concat(newcomerIn().stream(), Stream.of(role)).distinct());
-    }
-
-    void setNewcomerIn(Stream<Role> roles) throws IOException {
+        Stream<Role> roles =
+                Stream.concat(newcomerIn().stream(), Stream.of(role)).distinct();
         SafeFiles.writePublic(
                 newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
-    }
-
-    /** Present from when the node's cell is removed from the cluster, until the node is issued keys or added again. */
-    Path removedFile() {
-        return folder.resolve("removed");
     }
 
     /** Present while the TLS key and its certificate are being replaced, and may not belong together. */

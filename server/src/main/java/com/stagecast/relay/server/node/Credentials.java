@@ -16,6 +16,7 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -41,6 +42,7 @@ final class Credentials implements Tokens, AutoCloseable {
     private volatile TokenKeys tokens;
     private @Nullable TlsFiles tls;
     private List<String> loaded;
+    private FileTime tokensDate;
 
     /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt */
     Credentials(Node node, Path jwks, Path keyHistory, NodeKeys keys, Counters counters) throws IOException {
@@ -49,6 +51,7 @@ final class Credentials implements Tokens, AutoCloseable {
         this.jwks = jwks;
         this.keys = keys;
         this.counters = counters;
+        tokensDate = Files.getLastModifiedTime(jwks);
         loaded = readFiles();
         tokens = verifier(Files.isReadable(keyHistory) ? new String(Files.readAllBytes(keyHistory), UTF_8) : "");
         keyring = new Keyring(keys.read(node));
@@ -83,7 +86,7 @@ final class Credentials implements Tokens, AutoCloseable {
             List<String> current = readFiles();
             if (!current.equals(loaded)) {
                 followIdentity();
-                tokens = verifier(tokens.history());
+                followTokenKeys();
                 if (tls != null) {
                     tls.reload();
                 }
@@ -124,6 +127,16 @@ final class Credentials implements Tokens, AutoCloseable {
             keyring.replace(next);
             counters.get("key_serial").set(next.serial());
         }
+    }
+
+    /** The set has no serial, since it is edited by hand. Hosts' clocks differ, so its date alone is not held against it. */
+    private void followTokenKeys() throws IOException {
+        FileTime date = Files.getLastModifiedTime(jwks);
+        if (date.compareTo(tokensDate) < 0 && tokens.isAnyRetiredIn(Files.readString(jwks))) {
+            throw new IllegalArgumentException(jwks + " is older than the keys in use, and has one that was retired");
+        }
+        tokens = verifier(tokens.history());
+        tokensDate = date;
     }
 
     private List<String> readFiles() throws IOException {

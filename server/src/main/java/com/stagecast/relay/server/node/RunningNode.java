@@ -67,6 +67,7 @@ public final class RunningNode implements AutoCloseable {
     private final Credentials credentials;
     private final CanaryTokens tokens;
     private final Hooks hooks;
+    private final CatalogMemory memory;
     private volatile List<Node> seeds;
 
     private RunningNode(ClusterDir dir, String name, Hooks hooks) throws IOException {
@@ -86,6 +87,8 @@ public final class RunningNode implements AutoCloseable {
                 config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.keyCounters());
         parts.push(credentials);
         tokens = new CanaryTokens(credentials, credentials.keyring()::cellKeys);
+        memory = new CatalogMemory(dir.data(name), credentials.keyring());
+        parts.push(memory);
     }
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
@@ -155,6 +158,9 @@ public final class RunningNode implements AutoCloseable {
                     serveEdges(loop, voice);
                     startCanary(voice);
                 }
+            }
+            if (role == Role.BROKER || role == Role.DIRECTORY) {
+                memory.follow(loop.counters().get("catalog_version"));
             }
             health.watch(label(role), loop);
             Counter caughtUp = loop.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
@@ -253,7 +259,8 @@ public final class RunningNode implements AutoCloseable {
                     credentials.keyring(),
                     () -> seeds,
                     tokens,
-                    Runtime.getRuntime().maxMemory());
+                    Runtime.getRuntime().maxMemory(),
+                    memory.atStart);
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));
             return hooks.machine(role, machine);

@@ -28,7 +28,6 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -73,16 +72,11 @@ class RestoreTest {
     @ParameterizedTest
     @ValueSource(strings = {"cell", "broker", "core"})
     void opensNoMicrophoneAndLetsNobodyBackIn(String witness) throws Exception {
-        InetAddress host = InetAddress.getLoopbackAddress();
-        Layout layout = new Layout(FreePorts.forNodes(3), 10)
-                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
-                .add("broker", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
-                .add("cell", host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
-        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+        List<Node> nodes = issue(FreePorts.forNodes(3), "core", "broker", "cell");
         start("core", "broker", "cell");
         admin(new Write.CreateRoom(ROOM));
         admin(new Write.GrantFloor(ROOM, "ann"));
-        Archive backup = backUp(layout.nodes().getFirst());
+        Archive backup = backUp(nodes.getFirst());
         String troll = token("troll", ROOM, Claims.Access.LISTENER);
         admin(new Write.GrantFloor(ROOM, "bob"));
         admin(new Write.RemoveParticipant(ROOM, "troll"));
@@ -110,6 +104,53 @@ class RestoreTest {
     }
 
     @Test
+    void aRecoveryTakesTheVoteOfABridgeThatHasLeftTheClusterFile() throws Exception {
+        int port = FreePorts.forNodes(3);
+        issue(port, "core", "lost", "cell");
+        start("core", "lost", "cell");
+        admin(new Write.CreateRoom(ROOM));
+        stop("core", "lost");
+
+        Node successor = issue(port, "core", "next", "cell").get(1);
+        Reseed.recover(dir.records("core", Role.REGISTRY), REGISTRY, false);
+        running.put("core", RunningNode.start(dir, "core", Hooks.NONE));
+        admin(new Write.PutNode(successor));
+        start("next");
+
+        assertThat(admin(new Write.GrantFloor(ROOM, "ann")).toString()).contains("ann");
+    }
+
+    @Test
+    void aRegistryThatHasLostItsDiskBeginsNoCatalogThoughEveryNodeHasRestarted() throws Exception {
+        issue(FreePorts.forNodes(3), "core", "broker", "cell");
+        start("core", "broker", "cell");
+        stop("core", "broker", "cell");
+        Files.move(dir.data("core"), folder.resolve("lost"));
+
+        for (String name : List.of("core", "broker", "cell")) {
+            running.put(name, RunningNode.start(dir, name, Hooks.NONE));
+        }
+        RunningNode core = running.get("core");
+        await(() ->
+                core.whyNotReady().isEmpty() || core.whyNotReady().toString().contains("records restore"));
+
+        assertThat(core.whyNotReady().toString()).contains("lacks records");
+    }
+
+    @Test
+    void aClusterWhoseNodesWereRenamedBeforeItsFirstStartIsFounded() throws Exception {
+        int port = FreePorts.forNodes(3);
+        issue(port, "core", "broker", "cell");
+        issue(port, "eu-core", "eu-broker", "eu-cell");
+        assertThat(dir.keys("eu-cell").newcomerIn()).containsExactly(Role.DIRECTORY);
+
+        start("eu-core", "eu-broker", "eu-cell");
+        admin(new Write.CreateRoom(ROOM));
+
+        assertThat(firstAnswerTo(token("fan", ROOM, Claims.Access.LISTENER))).isEqualTo(Cause.NONE);
+    }
+
+    @Test
     void marksAsNewcomersOnlyThoseAddedToAGroupThatExisted() throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(FreePorts.forNodes(6), 10)
@@ -126,37 +167,6 @@ class RestoreTest {
         for (String founder : List.of("core", "cell", "east")) {
             assertThat(dir.keys(founder).newcomerIn()).isEmpty();
         }
-    }
-
-    @Test
-    void aCellThatWasRemovedIsFoundedAgainByNewNodes() throws Exception {
-        issueWithCellOf("old");
-        dir.noteRemovalOf("west");
-        issueWithCellOf("new");
-        assertThat(dir.keys("new").newcomerIn()).isEmpty();
-
-        issueWithCellOf("next");
-        assertThat(dir.keys("next").newcomerIn()).containsExactly(Role.DIRECTORY);
-    }
-
-    /** No other command was run in the folder, so the keys are issued just as if the old nodes were being replaced. */
-    @Test
-    @KnownIssue("a new cell's founder")
-    void aCellThatOnlyTheRegistryKnowsToHaveBeenRemovedIsFoundedAgain() throws Exception {
-        issueWithCellOf("old");
-        issueWithCellOf("new");
-
-        assertThat(dir.keys("new").newcomerIn()).as("a new cell's founder").isEmpty();
-    }
-
-    @Test
-    void aCellThatWasRemovedAndCameBackOnItsOldNodesIsNotFoundedAgain() throws Exception {
-        issueWithCellOf("old");
-        dir.noteRemovalOf("west");
-        issueWithCellOf("old");
-        issueWithCellOf("new");
-
-        assertThat(dir.keys("new").newcomerIn()).containsExactly(Role.DIRECTORY);
     }
 
     /** A file in the place of a node's folder stops the command at that node; a folder for its TLS key, within it. */
@@ -186,21 +196,22 @@ class RestoreTest {
         assertThat(dir.keys("east-directory").newcomerIn()).isEmpty();
     }
 
-    private void issueWithCellOf(String node) throws IOException {
-        InetAddress host = InetAddress.getLoopbackAddress();
-        Layout layout = new Layout(FreePorts.forNodes(4), 10)
-                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
-                .add("broker", host, "", Lane.B, false, List.of(Role.BROKER))
-                .add(node + "-b", host, "west", Lane.B, false, List.of(Role.BRIDGE))
-                .add(node, host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
-        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
-    }
-
     private Archive backUp(Node member) throws IOException {
         Keyring keys = new Keyring(dir.keys(member.name()).read(member));
         try (GroupAdmin admin = new GroupAdmin(keys.identity(), REGISTRY, REGISTRY.membersAmong(List.of(member)))) {
             return admin.backup();
         }
+    }
+
+    private List<Node> issue(int port, String core, String broker, String cell) throws IOException {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        List<Node> nodes = new Layout(port, 10)
+                .add(core, host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
+                .add(broker, host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
+                .add(cell, host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY))
+                .nodes();
+        dir = ClusterDir.create(folder, ClusterFile.of(nodes));
+        return nodes;
     }
 
     private Cause firstAnswerTo(String token) throws Exception {
@@ -272,7 +283,9 @@ class RestoreTest {
         String token = token("operator", "", Claims.Access.ADMIN);
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
             Answer<A> answer = api.call(request);
-            while (answer instanceof Answer.Failed<A> failed && failed.problem().isRetryable()) {
+            while (answer instanceof Answer.Failed<A> failed
+                    && failed.problem().isRetryable()
+                    && !Thread.currentThread().isInterrupted()) {
                 answer = api.call(request);
             }
             return ((Answer.Ok<A>) answer).value();

@@ -52,6 +52,8 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -239,6 +241,33 @@ class RunningNodeTest {
                 assertThat(credentials.wasSignedByRetiredKey(old, nowMs)).isTrue();
                 assertThat(credentials.wasSignedByRetiredKey(forged, nowMs)).isFalse();
             }
+        }
+    }
+
+    @Test
+    void anOlderKeySetBringsNoRetiredKeyBack() throws Exception {
+        String old = token("", Claims.Access.ADMIN);
+        String stale = Files.readString(dir.jwksFile());
+        long nowMs = System.currentTimeMillis();
+        try (Credentials credentials = new Credentials(
+                dir.read().node("one").node(),
+                dir.jwksFile(),
+                dir.tokenKeyHistory("one"),
+                dir.keys("one"),
+                new Counters())) {
+            dir.tokenKeys().rotate();
+            dir.tokenKeys().retire();
+            credentials.follow();
+
+            Path copy = Files.writeString(dir.path().resolve("copy"), stale);
+            Files.setLastModifiedTime(copy, FileTime.fromMillis(nowMs - 60_000));
+            Files.move(copy, dir.jwksFile(), StandardCopyOption.ATOMIC_MOVE);
+            credentials.follow();
+            assertThat(credentials.accepts(old, nowMs)).isFalse();
+
+            Files.setLastModifiedTime(dir.jwksFile(), FileTime.fromMillis(System.currentTimeMillis()));
+            credentials.follow();
+            assertThat(credentials.accepts(old, nowMs)).isTrue();
         }
     }
 

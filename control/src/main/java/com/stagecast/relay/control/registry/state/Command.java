@@ -61,6 +61,9 @@ public sealed interface Command {
     /** Goes before a {@link Seed}, and starts the ids of events where no other cluster has them. */
     record Found(long atMs) implements Command {}
 
+    /** This cell's directory has been seen at work. */
+    record Founded(String cell) implements Command {}
+
     /** The barrier of the fence at this version has passed. */
     record Pass(long fence) implements Command {}
 
@@ -145,6 +148,7 @@ public sealed interface Command {
             case File(Lane lane, FiledBookmark bookmark) ->
                 FiledBookmark.write(out.u8(73).choice(lane), bookmark);
             case Found(long atMs) -> out.u8(80).varint(atMs);
+            case Founded(String cell) -> out.u8(81).text(cell);
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
                 speaker.write(out.u8(50)).bool(connected).varint(atMs);
@@ -178,6 +182,7 @@ public sealed interface Command {
             case 2 -> readCall(in);
             case 3 -> new Seed(in.list(Entry::read));
             case 80 -> new Found(in.varint());
+            case 81 -> new Founded(in.text());
             case 4 -> new Pass(in.varint());
             case 5 -> new Depose(in.count(), in.varint());
             case 6 -> new Fill(in.count(), in.varint(), in.text());

@@ -45,6 +45,7 @@ public final class RegistryState implements ReplicatedState {
     private final RecentWrites recentWrites = new RecentWrites();
     private final EventLog events = new EventLog();
     private final Webhooks webhooks = new Webhooks();
+    private final FoundedCells foundedCells = new FoundedCells();
     private final Placement placement;
     private final ConnectedSpeakers speakers;
     private final FiledBookmarks bookmarks;
@@ -116,6 +117,10 @@ public final class RegistryState implements ReplicatedState {
 
     public FiledBookmarks bookmarks() {
         return bookmarks;
+    }
+
+    public FoundedCells foundedCells() {
+        return foundedCells;
     }
 
     public Webhooks webhooks() {
@@ -213,6 +218,7 @@ public final class RegistryState implements ReplicatedState {
         if (catalog.version() == 0) {
             return;
         }
+        foundedCells.forget();
         long version = Math.max(catalog.version() + (1 << 20), wallMs * 1000);
         feed.restore(version, catalog.entries());
         tellReaders.accept(version);
@@ -243,7 +249,8 @@ public final class RegistryState implements ReplicatedState {
                 recentWrites.spent.snapshot(),
                 bookmarks.snapshot(),
                 fences.snapshotOfNotices(),
-                Snapshot.ofList(rooms.strays.written(), Writer::bytes)));
+                Snapshot.ofList(rooms.strays.written(), Writer::bytes),
+                foundedCells.snapshot()));
     }
 
     @Override
@@ -266,6 +273,7 @@ public final class RegistryState implements ReplicatedState {
             bookmarks.restore(in);
             fences.restoreNotices(in);
             rooms.strays.restore(in.remaining() > 0 ? in.list(Reader::bytes) : List.of());
+            foundedCells.restore(in);
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -289,7 +297,15 @@ public final class RegistryState implements ReplicatedState {
             case Command.File(Lane lane, FiledBookmark bookmark) -> bookmarks.file(lane, bookmark);
             case Command.Found(long atMs) -> {
                 if (catalog.version() == 0) {
+                    if (events.lastGap() == 0) {
+                        foundedCells.onNewCluster();
+                    }
                     events.startAfter(events.lastGap() > 0 ? events.lastGap() : atMs * 1000);
+                }
+            }
+            case Command.Founded(String cell) -> {
+                if (catalog.cell(cell) != null) {
+                    foundedCells.onFounded(cell);
                 }
             }
             case Command.Seed(List<Entry> entries) -> {
@@ -357,7 +373,11 @@ public final class RegistryState implements ReplicatedState {
                 case Write.PutNode w -> change(() -> cluster.putNode(w.node()));
                 case Write.RemoveNode w -> change(() -> cluster.removeNode(w.name(), form instanceof Command.Dismiss));
                 case Write.PutCell w -> change(() -> cluster.putCell(w.name(), w.weight()));
-                case Write.RemoveCell w -> change(() -> cluster.removeCell(w.name(), atMs));
+                case Write.RemoveCell w ->
+                    change(() -> {
+                        cluster.removeCell(w.name(), atMs);
+                        foundedCells.onRemoved(w.name());
+                    });
                 case Write.Drain w -> change(() -> cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
                 case Write.CancelDrain w -> change(() -> cluster.drain(w.target(), w.name(), 0));
                 case Write.PutWebhook w ->

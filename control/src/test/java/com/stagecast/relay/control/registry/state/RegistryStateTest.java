@@ -28,6 +28,7 @@ import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.World;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -418,9 +419,14 @@ class RegistryStateTest {
         state.apply(entry);
 
         assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
-        // The lists that have been appended since are empty here.
-        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 10);
-        assertThat(bytesOf(state.snapshot())).isEqualTo(grown);
+        // The lists that have been appended since are empty here, but for the last: the cells that were removed.
+        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 12);
+        byte[] removedCell = new Writer().u8(1).text("south").bool(false).toBytes();
+        assertThat(bytesOf(state.snapshot()))
+                .isEqualTo(new Writer()
+                        .raw(Arrays.copyOf(grown, grown.length - 1))
+                        .raw(removedCell)
+                        .toBytes());
         assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
         assertThat(restored(fixture("snapshot-1.bin"))
                         .catalog()

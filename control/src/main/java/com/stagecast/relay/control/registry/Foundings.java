@@ -1,0 +1,39 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** The leader lets the newcomers of a cell that has no directory begin one, until it has seen one at work there. */
+final class Foundings {
+    private final Mesh mesh;
+    private final RegistryState state;
+
+    Foundings(Mesh mesh, RegistryState state) {
+        this.mesh = mesh;
+        this.state = state;
+    }
+
+    void onQuestion(Link from) {
+        if (from.role() == Role.DIRECTORY
+                && mesh.catalog().node(from.node()) != null
+                && state.foundedCells().isUnfounded(from.cell())
+                && !mesh.histories().hasAny(from.cell())) {
+            from.send(new Writer().choice(Topic.FOUNDING));
+        }
+    }
+
+    void tend(Proposer proposer) {
+        for (Cell cell : mesh.catalog().cells()) {
+            if (state.foundedCells().isUnfounded(cell.name())
+                    && mesh.histories().hasAny(cell.name())) {
+                proposer.propose(new Command.Founded(cell.name()));
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package com.stagecast.relay.control.registry;
+
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cell's directory is followed by another, of one member each. */
+class DirectoryHistoryTest {
+    private static final Node REGISTRY = node(1, Role.REGISTRY, "");
+    private static final Node BROKER = node(2, Role.BROKER, "");
+    private static final Node OLD = node(3, Role.DIRECTORY, "east");
+    private static final Node NEW = node(4, Role.DIRECTORY, "east");
+
+    private final World world = new World(1);
+    private final SigningKey clusterKey = SigningKey.generate(world.random());
+    private final NodeContext member = context(REGISTRY, List.of(REGISTRY, BROKER));
+    private RegistryState state;
+    private Registry registry;
+
+    @BeforeEach
+    void start() {
+        registry = ((SimProcess) member.env()).run(new Registry(member, opened -> {
+            state = (RegistryState) opened;
+            return new SoloLog(member.env(), opened);
+        }));
+        NodeContext broker = context(BROKER, List.of(REGISTRY));
+        ((SimProcess) broker.env()).run(new Mesh(broker, Role.BROKER));
+        world.runFor(SECOND);
+        ok(new Write.PutNode(OLD));
+    }
+
+    @Test
+    void aCellThatWasRemovedIsFoundedAgainByItsNewcomers() {
+        run(OLD, 0);
+        ok(new Write.RemoveCell("east"));
+
+        assertThat(addNewcomer().letFound).isTrue();
+    }
+
+    @Test
+    void aCellThatHasHadADirectoryIsNotFoundedAgain() {
+        ((SimProcess) run(OLD, 0).env).kill();
+        world.runFor(SECOND);
+        ok(new Write.RemoveNode(OLD.name()));
+
+        assertThat(addNewcomer().letFound).isFalse();
+    }
+
+    @Test
+    void norIsOneThatWasRemovedInRecordsWhichHaveBeenRestoredSince() {
+        ok(new Write.RemoveCell("east"));
+        state.onRecovered(member.env().wallMs());
+
+        assertThat(addNewcomer().letFound).isFalse();
+    }
+
+    @Test
+    void aRemovedDirectoryThatStillRunsDoesNotAnswerForACellOfItsName() {
+        run(OLD, 0);
+        assertThat(health()).isEqualTo(ClusterInfo.Health.UP);
+
+        ok(new Write.RemoveCell("east"));
+        ok(new Write.PutNode(NEW));
+
+        assertThat(health()).isNotEqualTo(ClusterInfo.Health.UP);
+    }
+
+    @Test
+    void aReplacedDirectoryIsHeardByNobodyEvenOnceItsSuccessorIsDown() {
+        ok(new Write.PutNode(NEW));
+        Log restored = run(NEW, 1000);
+        Node self = node(5, Role.VOICE, "east");
+        NodeContext context = context(self, List.of(OLD, NEW, self));
+        Mesh server = ((SimProcess) context.env()).run(new Mesh(context, Role.VOICE));
+        Set<String> leaders = new HashSet<>();
+        server.on(Topic.DIRECTORY, (from, _) -> leaders.add(from.node()));
+        world.runFor(SECOND);
+        run(OLD, 0);
+
+        Writer heartbeat =
+                new DirectoryMessage.Heartbeat(Vitals.of(context.env(), true), false, 0, 0).write(new Writer());
+        server.links(Role.DIRECTORY).forEach(link -> link.send(heartbeat));
+        world.runFor(SECOND);
+        assertThat(leaders).containsExactly(NEW.name());
+
+        ((SimProcess) restored.env).kill();
+        world.runFor(20 * SECOND);
+        assertThat(health()).isNotEqualTo(ClusterInfo.Health.UP);
+    }
+
+    private Log addNewcomer() {
+        ok(new Write.PutNode(NEW));
+        return run(NEW, ReplicatedLog.NO_HISTORY);
+    }
+
+    private ClusterInfo.Health health() {
+        return ok(new Read.GetCluster()).cells().getFirst().health();
+    }
+
+    private <A> A ok(Request<A> request) {
+        List<Answer<A>> answers = new ArrayList<>();
+        member.env().post(() -> registry.call("", request, answers::add));
+        world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+        assertThat(answers.getFirst()).isInstanceOf(Answer.Ok.class);
+        return ((Answer.Ok<A>) answers.getFirst()).value();
+    }
+
+    private Log run(Node node, long historyStart) {
+        NodeContext context = context(node, List.of(REGISTRY, node));
+        Log log = new Log(context.env(), historyStart);
+        ((SimProcess) context.env()).run(new RoomServer(context, log::open));
+        world.runFor(3 * SECOND);
+        return log;
+    }
+
+    private NodeContext context(Node node, List<Node> file) {
+        Env env = world.spawn(node.addressOf(node.roles().getFirst()));
+        return new NodeContext(env, node, new Keyring(Provision.of(clusterKey, node)), file, (_, _) -> null);
+    }
+
+    private static Node node(int number, Role role, String cell) {
+        String name = "node-" + number;
+        return new Node(
+                name,
+                List.of(role),
+                cell,
+                Lane.A,
+                false,
+                "",
+                name,
+                Address.ipv4(number, 7000),
+                role == Role.VOICE ? 10 : 0,
+                0);
+    }
+
+    /** It leads, or with no history is an empty newcomer's. */
+    private static final class Log implements ReplicatedLog {
+        final Env env;
+        final long start;
+        ReplicatedState state;
+        boolean letFound;
+
+        Log(Env env, long start) {
+            this.env = env;
+            this.start = start;
+        }
+
+        ReplicatedLog open(ReplicatedState opened) {
+            state = opened;
+            return this;
+        }
+
+        @Override
+        public void submit(byte[] command, Consumer<Outcome> done) {
+            env.post(() -> done.accept(new Outcome.Applied(state.apply(command))));
+        }
+
+        @Override
+        public boolean isLeader() {
+            return !lacksFounder();
+        }
+
+        @Override
+        public String leader() {
+            return null;
+        }
+
+        @Override
+        public long historyStart() {
+            return start;
+        }
+
+        @Override
+        public boolean lacksFounder() {
+            return start == NO_HISTORY;
+        }
+
+        @Override
+        public void letFound() {
+            letFound = true;
+        }
+    }
+}
