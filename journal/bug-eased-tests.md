@@ -13,6 +13,8 @@
 | `CellSurveyTest`, a reopened room | It waits for the commit, and no longer for the answer | The old test was wrong. Its brokers do not run, so an answer would be [the bug](bug-ended-room-plays-on.md) that it once was. `EndingTest` checks the answer |
 | The judge's `Listing` | A drill that had stood still excused every wrong read for 10 s | It now excuses only an assignment that is kept and unlisted. One that is gone counts at once |
 | `handoff_gap_ms` | It left out failed cells | Rightly, as `gap_ms` does. But the part of that silence in which no frame was owed then counted nowhere. All of it now counts under `rejoin_s` |
+| Five scenarios' hand-offs | They were given limits of 600 and 900 ms | All have 500 now. In the simulation `many-rooms` leaves 449 ms and `six-cells` 441. The small rooms' holders in `final-with-rooms` now talk on: across regions, one who stops at the call cannot meet 500, and that limit hid the final's own. It has not been run since |
+| `HandoffSilenceTest` | No limit in its history was eased. One rests on how long an election takes | That time was unchecked, and is now held under 1 s. The fixed 500 ms is beside it, expected to fail |
 | `stale_send_s` | Never eased, but it took every sealed datagram of 110 bytes for audio | So it counted pages of the catalog, and missed small frames altogether. It now goes by the sender's count of datagrams with frames |
 
 Other throws of the dice also showed that `JamTest.aCrowdThatRejoins…` missed one time in ten, for three reasons. All 60 throws pass now.
@@ -20,5 +22,12 @@ Other throws of the dice also showed that `JamTest.aCrowdThatRejoins…` missed 
 - A newcomer knew of a jam only after its first pong, a second late, and meanwhile asked ten times a second. Audio that grows ever slower now counts too.
 - A listener forgot a loss by the frames that it got, so thinned audio kept it reporting one for seconds.
 - [The server remembered the wrong step](bug-sheds-after-the-queue-has-gone.md).
+
+Two tests failed on starved cores, both by their own fault. Their limits are unchanged.
+
+- `EdgesTest.aStalledWebSocket…` counts the frames that a socket took before it was full: 24, against a limit of 35. A late HTTP thread writes up to 20 at once, so holding that thread up gave 34. The test now fills the socket one frame at a time, and gets 24 or 25 under the same delays.
+- `RestoreTest.opensNoMicrophone…` took its backup without a retry, and a registry that has stood still has no leader for a moment. Under stops of up to 1.5 s it failed 2 runs of 6, and none of 9 with the retry.
+
+`BusyBrokerTest.smallRooms…` was thought to be near its socket's size. It passes 21 throws of 21, and fills 1,150 to 1,175 of the 2,048 places.
 
 `PhoneTest.plays99Percent…` has [a note of its own](bug-first-burst-not-made-up.md).

@@ -2,7 +2,8 @@
 
 **Found by** a model-run search for frames that real drills lost with no fault: 3 of 10.1 million in a rehearsed deploy.
 
-**How it showed.** A drill of 400 listeners whose own process was stopped for 15 ms, 533 times, lost one frame of 749,000.
+**How it showed.** A drill of 490 listeners whose own process was stopped for 13 ms, some 2,500 times, lost 10 frames of 1.4 million. With the fix it lost none, though that run was void for lag in its first seconds.
+A milder pair of runs lost one frame, and none.
 
 **Cause.** A listener takes a wall clock that has gained 10 ms on the monotonic one for a sleep. It then drops the frames in hand and forgets its servers' clocks. Two things made that gain out of a mere pause:
 

@@ -196,10 +196,18 @@ class RestoreTest {
         assertThat(dir.keys("east-directory").newcomerIn()).isEmpty();
     }
 
-    private Archive backUp(Node member) throws IOException {
+    /** A member that has stood still gives up its lead for a moment, and a backup is refused meanwhile. */
+    private Archive backUp(Node member) throws Exception {
         Keyring keys = new Keyring(dir.keys(member.name()).read(member));
         try (GroupAdmin admin = new GroupAdmin(keys.identity(), REGISTRY, REGISTRY.membersAmong(List.of(member)))) {
-            return admin.backup();
+            while (true) {
+                try {
+                    return admin.backup();
+                } catch (IOException refused) {
+                    assertThat(refused).hasMessageContaining("lead");
+                    Thread.sleep(20);
+                }
+            }
         }
     }
 

@@ -123,6 +123,9 @@ class HandoffSilenceTest {
             long lostNs = stage.world.nowNs();
             stage.world.runUntil(() -> stage.leaders().findAny().isPresent(), 2 * SECOND);
             long leaderlessNs = stage.world.nowNs() - lostNs;
+            assertThat(leaderlessNs)
+                    .as("the election, on which the limit rests")
+                    .isLessThan(SECOND);
             stage.grant("bob");
             stage.world.runFor(SECOND);
 

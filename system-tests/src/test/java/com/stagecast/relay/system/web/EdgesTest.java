@@ -209,7 +209,15 @@ class EdgesTest {
                         .dropped("socket_stalled")
                         .value();
             };
-            await(() -> dropped.call() > 0);
+            // One frame at a time, since those that a late thread finds waiting go in one write, which counts whole.
+            await(() -> {
+                long written = deliveries.value();
+                boolean isFull = dropped.call() > 0;
+                for (int ms = 0; ms < 500 && !isFull && deliveries.value() == written; ms++) {
+                    TimeUnit.MILLISECONDS.sleep(1);
+                }
+                return isFull;
+            });
             int before = heard.size();
             await(() -> dropped.call() > 50 && heard.size() > before + 50);
             assertThat(deliveries.value() - ofOtherTests)
