@@ -83,6 +83,13 @@ public record ClusterDir(Path path) {
         SafeFiles.writePublic(relayUrlFile(), url + "\n");
     }
 
+    /** Throws if a node could not start with its TLS files, which may have come from another authority. */
+    public void checkTlsFiles() throws IOException {
+        for (String name : read().names()) {
+            var _ = keys(name).tls();
+        }
+    }
+
     /** Waits until no other process is changing the keys, or starting or stopping nodes. Close it to let the next go on. */
     public Closeable lock() throws IOException {
         FileChannel file = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);

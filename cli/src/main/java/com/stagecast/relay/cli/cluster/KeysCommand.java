@@ -42,6 +42,7 @@ public final class KeysCommand {
             }
             dir.issueKeys(renewTls);
             dir.tokenKeys().check();
+            dir.checkTlsFiles();
             InstallFiles.write(dir);
         }
         say("Issued keys for " + dir.read().nodes().size() + " nodes, in "

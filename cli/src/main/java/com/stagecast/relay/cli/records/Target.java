@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.GroupAdmin;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.install.InstallFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -64,6 +65,12 @@ final class Target {
         if (!Files.exists(identity)) {
             throw new Failure(dir.path() + " lacks the keys of " + node + ": run this on that member's host");
         }
+        if (isOnlyTheOperators(dir, node)) {
+            throw new Failure("no node has run from " + dir.path()
+                    + ", which has the operator's secrets: run this on the host of " + node
+                    + ", with the folder that it starts from. If it does start from this one, create " + dir.data(node)
+                    + " first");
+        }
         try (GroupAdmin admin = connect()) {
             admin.requireStopped();
         }
@@ -78,6 +85,13 @@ final class Target {
                 }
             }
         }
+    }
+
+    /** The folder that hosts are installed from has every node's keys too, but no node would find an order there. */
+    private static boolean isOnlyTheOperators(ClusterDir dir, String node) {
+        return dir.secrets().exist()
+                && Files.exists(InstallFiles.folder(dir))
+                && !Files.exists(dir.data(node).getParent());
     }
 
     /** A node runs as the owner of its keys, and could not open what root has written for it. */

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.node.Hooks;
@@ -62,6 +63,21 @@ class RecordsCommandTest {
                             .as("%s", file)
                             .isEqualTo(NOBODY));
         }
+    }
+
+    @Test
+    void refusesARestoreInTheFolderThatHostsAreInstalledFrom() throws Exception {
+        InstallFiles.write(dir);
+
+        Ended restore = run("records", "restore", "--node", "core", "--empty");
+
+        assertThat(restore.output()).contains("run this on the host of core");
+        assertThat(restore.status()).isOne();
+        assertThat(dir.data("core")).doesNotExist();
+
+        Files.createDirectories(dir.data("core"));
+        assertThat(run("records", "restore", "--node", "core", "--empty").status())
+                .isZero();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -25,6 +26,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -98,13 +100,22 @@ public final class TlsFiles {
 
     private static Loaded read(Path chain, Path key) throws IOException {
         try {
-            X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(Files.readAllBytes(chain)))
-                    .toArray(X509Certificate[]::new);
-            if (certificates.length == 0) {
-                throw new IOException(chain + " holds no certificate");
+            CertificateFactory factory = CertificateFactory.getInstance("X.509");
+            List<byte[]> encoded = blocks(chain, "CERTIFICATE");
+            if (encoded.isEmpty()) {
+                throw new IOException(chain + " holds no certificate in PEM form");
             }
-            byte[] pkcs8 = Base64.getMimeDecoder().decode(Files.readString(key).replaceAll("-----[A-Z ]+-----", ""));
+            X509Certificate[] certificates = new X509Certificate[encoded.size()];
+            for (int i = 0; i < certificates.length; i++) {
+                certificates[i] =
+                        (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(encoded.get(i)));
+            }
+            byte[] pkcs8 = blocks(key, "PRIVATE KEY").stream()
+                    .findFirst()
+                    .orElseThrow(
+                            () -> new IOException(
+                                    key
+                                            + " holds no unencrypted PKCS#8 key (BEGIN PRIVATE KEY); 'openssl pkey' converts other kinds"));
             PrivateKey privateKey = KeyFactory.getInstance(
                             certificates[0].getPublicKey().getAlgorithm())
                     .generatePrivate(new PKCS8EncodedKeySpec(pkcs8));
@@ -121,6 +132,15 @@ public final class TlsFiles {
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(chain + " and " + key + " are not a PEM certificate and its PKCS#8 key", e);
         }
+    }
+
+    /** RFC 7468 allows any text around a block, and one file often holds both a key and its chain. */
+    private static List<byte[]> blocks(Path file, String label) throws IOException {
+        return Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
+                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                .results()
+                .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                .toList();
     }
 
     /**

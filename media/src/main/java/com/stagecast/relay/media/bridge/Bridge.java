@@ -81,6 +81,10 @@ public final class Bridge implements Machine, FrameSink {
         });
     }
 
+    public Mesh mesh() {
+        return mesh;
+    }
+
     @Override
     public void onDatagram(Address from, Reader datagram) {
         mesh.onDatagram(from, datagram);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.KeySet;
@@ -143,8 +144,8 @@ final class Credentials implements Tokens, AutoCloseable {
         return List.of(
                 Files.readString(jwks),
                 Files.readString(keys.identityFile()),
-                Files.readString(keys.certificateFile()),
-                Files.readString(keys.tlsKeyFile()));
+                Files.readString(keys.certificateFile(), ISO_8859_1),
+                Files.readString(keys.tlsKeyFile(), ISO_8859_1));
     }
 
     private TokenKeys verifier(String earlier) throws IOException {

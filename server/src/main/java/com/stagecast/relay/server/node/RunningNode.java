@@ -145,10 +145,12 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER -> {
                     loop.stampArrivals();
-                    watchDrain(
-                            role, loop, run(role, loop, Broker::new).machine().mesh());
+                    Mesh mesh = run(role, loop, Broker::new).machine().mesh();
+                    checkLane(loop, mesh);
+                    watchDrain(role, loop, mesh);
                 }
-                case BRIDGE -> run(role, loop, Bridge::new);
+                case BRIDGE ->
+                    checkLane(loop, run(role, loop, Bridge::new).machine().mesh());
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
@@ -186,6 +188,13 @@ public final class RunningNode implements AutoCloseable {
         MachineLoop loop = keep(MachineLoop.bind(name, local, sending));
         var _ = loop.failure().thenAccept(failure::complete);
         return loop;
+    }
+
+    private void checkLane(MachineLoop loop, Mesh mesh) {
+        LaneCheck check = new LaneCheck(config.node(), failure::complete);
+        var _ = timer("lane")
+                .scheduleWithFixedDelay(
+                        () -> loop.post(() -> check.look(mesh.catalog())), 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     /** A voice server that is a broker too watches on its voice thread, where the edge counts its speakers. */

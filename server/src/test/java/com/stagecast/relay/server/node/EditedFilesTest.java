@@ -1,0 +1,110 @@
+package com.stagecast.relay.server.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.local.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes whose files somebody has edited or replaced. */
+@Timeout(120)
+class EditedFilesTest {
+    @TempDir
+    Path folder;
+
+    private int firstPort;
+    private ClusterDir dir;
+
+    @BeforeEach
+    void create() throws IOException {
+        firstPort = FreePorts.forNodes(4);
+        dir = describe(Lane.B);
+    }
+
+    @Test
+    void aNodeWhoseLaneWasEditedStopsAndSaysWhy() throws Exception {
+        try (RunningNode one = start("one");
+                RunningNode two = start("two")) {
+            try (RunningNode broker = start("broker");
+                    RunningNode bridge = start("bridge")) {
+                while (!broker.whyNotReady().isEmpty() || !bridge.whyNotReady().isEmpty()) {
+                    Thread.sleep(20);
+                }
+            }
+            describe(Lane.A);
+
+            for (String name : List.of("broker", "bridge")) {
+                try (RunningNode node = start(name)) {
+                    assertThat(node.failure())
+                            .succeedsWithin(Duration.ofSeconds(30))
+                            .asString()
+                            .contains("cluster.toml puts " + name + " in lane a", "has it in lane b");
+                }
+            }
+            assertThat(List.of(one.failure(), two.failure())).noneMatch(failure -> failure.isDone());
+        }
+    }
+
+    @Test
+    void takesTlsFilesAsOpensslExportsThem() throws IOException {
+        NodeKeys keys = dir.keys("one");
+        String both = "Bag Attributes\r\n    friendlyName: Caf\u00e9\r\n    localKeyID: 01 AB\r\n"
+                + Files.readString(keys.tlsKeyFile())
+                + "subject=CN = one\n"
+                + Files.readString(keys.certificateFile());
+        edit(keys.tlsKeyFile(), _ -> both);
+        edit(keys.certificateFile(), _ -> both);
+
+        dir.issueKeys(false);
+
+        try (RunningNode one = start("one")) {
+            assertThat(one.failure()).isNotDone();
+        }
+        assertThat(keys.certificateFile()).content(ISO_8859_1).isEqualTo(both);
+    }
+
+    @Test
+    void issuingKeysNamesATlsKeyThatItsNodeCouldNotStartWith() throws IOException {
+        Path key = dir.keys("one").tlsKeyFile();
+        edit(key, text -> text.replace("PRIVATE KEY", "ENCRYPTED PRIVATE KEY"));
+
+        assertThatIOException()
+                .isThrownBy(() -> dir.checkTlsFiles())
+                .withMessageContainingAll(key.toString(), "openssl pkey");
+    }
+
+    private ClusterDir describe(Lane ofTheLastTwo) throws IOException {
+        InetAddress host = InetAddress.getLoopbackAddress();
+        Layout layout = new Layout(firstPort, 10)
+                .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER))
+                .add("broker", host, "", ofTheLastTwo, false, List.of(Role.BROKER))
+                .add("bridge", host, "west", ofTheLastTwo, false, List.of(Role.BRIDGE));
+        return ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+    }
+
+    private RunningNode start(String name) throws IOException {
+        return RunningNode.start(dir, name, Hooks.NONE);
+    }
+
+    private static void edit(Path file, UnaryOperator<String> change) throws IOException {
+        Files.writeString(file, change.apply(Files.readString(file)), ISO_8859_1);
+    }
+}
