@@ -107,6 +107,7 @@ final class Checkpoint {
                 request.getCandidateLastEntry().getIndex(),
                 TermIndex.valueOf(request.getCandidateLastEntry()));
         checkVote(request);
+        Enfranchisement.grant(division(self));
         if (!request.getPreVote()) {
             // Ratis answers only once its own campaign has ended, which would wait for a member that is frozen.
             asking.forEach((thread, term) -> {

@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.gate.CensusTaker;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.History;
@@ -19,9 +20,11 @@ import com.stagecast.relay.raft.store.Solitude;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +67,7 @@ import org.jspecify.annotations.Nullable;
 /** One life of a Ratis server, from a checked directory and a closed gate to a fault or a stop. Any thread may call it. */
 final class Engine implements AutoCloseable {
     private static final long TRANSFER_LIMIT_MS = 1000;
-    private static final Duration CLOSE_POLL = Duration.ofMillis(100);
+    private static final Duration POLL = Duration.ofMillis(100);
     private static final long ALONE_AFTER_MS = 3000;
     private static final int CLOSE_POLLS = 100;
 
@@ -255,6 +258,11 @@ final class Engine implements AutoCloseable {
 
     /** Starts an election with no pre-vote, as a leader that hands over would have it do, unless the term has moved on. */
     void standForElection(long term) throws IOException {
+        if (division.getRaftConf().getCurrentPeers().stream()
+                .noneMatch(peer -> peer.getId().equals(server.getId()))) {
+            return; // Ratis shuts down a candidate that is leaving the group.
+        }
+        Enfranchisement.grant(division);
         server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(Objects.requireNonNullElse(info().getLeaderId(), server.getId())
@@ -392,8 +400,24 @@ final class Engine implements AutoCloseable {
         return answerCensus(asker);
     }
 
+    /** Answers with nothing once the change is made, or with the name of the member that is to lead it. */
     private CompletableFuture<byte[]> setMembers(byte[] request) {
         List<RaftPeer> members = peers(new Reader(request).list(Member::read));
+        return CompletableFuture.completedFuture(members).thenComposeAsync(this::changeTo, Thread::startVirtualThread);
+    }
+
+    private CompletableFuture<byte[]> changeTo(List<RaftPeer> members) {
+        while (info().isLeader() && !info().isLeaderReady() && info().isAlive()) {
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        Optional<RaftPeerId> heir = heirAmong(members);
+        if (heir.isPresent()) {
+            return attempt(() -> {
+                handOver(heir.get());
+                return CompletableFuture.completedFuture(
+                        new Writer().text(heir.get().toString()).toBytes());
+            });
+        }
         return attempt(() -> {
                     solitude.end();
                     return server.setConfigurationAsync(new SetConfigurationRequest(
@@ -402,6 +426,16 @@ final class Engine implements AutoCloseable {
                 .thenCompose(reply -> reply.isSuccess()
                         ? CompletableFuture.completedFuture(new byte[0])
                         : CompletableFuture.failedFuture(reply.getException()));
+    }
+
+    /** A member that is leaving cannot be elected again, so it must not be the only one to have logged the change. */
+    private Optional<RaftPeerId> heirAmong(List<RaftPeer> members) {
+        List<RaftPeerId> staying = members.stream().map(RaftPeer::getId).toList();
+        return voters().stream()
+                .filter(follower -> !staying.contains(server.getId()) && staying.contains(follower.getId()))
+                .min(Comparator.comparingLong(
+                        follower -> follower.getLastRpcResponseTime().elapsedTimeMs()))
+                .map(FollowerInfo::getId);
     }
 
     private static List<RaftPeer> peers(List<Member> members) {
@@ -432,7 +466,7 @@ final class Engine implements AutoCloseable {
         server.close();
         // If Ratis had begun to close by itself, that call does not wait for it to let go of the files.
         for (int i = 0; i < CLOSE_POLLS && info().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
-            LockSupport.parkNanos(CLOSE_POLL.toNanos());
+            LockSupport.parkNanos(POLL.toNanos());
         }
     }
 }

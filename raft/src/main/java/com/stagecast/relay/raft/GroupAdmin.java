@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft;
 
 import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.gate.Census;
 import com.stagecast.relay.raft.gate.CensusTaker;
@@ -88,10 +89,17 @@ public final class GroupAdmin implements AutoCloseable {
         if (2 * members.stream().map(Member::name).filter(answering::contains).count() <= members.size()) {
             throw new IOException("too few of the cluster file's members answer to be a majority of " + group.name());
         }
-        callLeader(
-                answers,
-                Call.SET_MEMBERS,
-                new Writer().list(members, (out, member) -> member.write(out)).toBytes());
+        byte[] request =
+                new Writer().list(members, (out, member) -> member.write(out)).toBytes();
+        byte[] heir = callLeader(answers, Call.SET_MEMBERS, request);
+        if (heir.length > 0) {
+            await(
+                    START_LIMIT,
+                    () -> status().stream().anyMatch(member -> member.leads() && member.led()),
+                    "nothing was changed, since the leader is to leave and could not hand over to "
+                            + new Reader(heir).text());
+            callLeader(status(), Call.SET_MEMBERS, request);
+        }
         await(
                 COMMAND_LIMIT,
                 () -> ask(newcomers, Call.STANDING).stream()

@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -19,12 +20,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorTest {
@@ -376,6 +380,47 @@ class OperatorTest {
             group.setMembers();
             group.stop("m0");
             assertThat(group.settledLines()).contains("first");
+        }
+    }
+
+    /** No newcomer gets the entry that lists it. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, nobody", "2, 1, follower", "2, 1, leader"})
+    void outlivesAPowerCutInAChangeOfMembers(int size, int added, String leaving) throws Exception {
+        try (TestGroup group = new TestGroup(root, size).startAll()) {
+            TestMember leader = group.write("first");
+            List<Member> old = List.copyOf(group.seeds);
+            List<Member> wanted = new ArrayList<>(old);
+            wanted.removeIf(member -> leaving.equals(member.name().equals(leader.name) ? "leader" : "follower"));
+            for (int i = 0; i < added; i++) {
+                wanted.add(TestGroup.newMember("new" + i));
+                group.seeds.add(wanted.getLast());
+                group.start("new" + i, wanted);
+            }
+            CountDownLatch logged = new CountDownLatch(1);
+            for (Member member : old) {
+                TestMember running = group.get(member.name());
+                running.consult(fellows -> running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer));
+                running.consult(fellows -> running.onSync = () -> {
+                    if (!fellows.lacks("new0")) {
+                        logged.countDown();
+                    }
+                });
+            }
+            try (GroupAdmin admin = new GroupAdmin(
+                    TestMember.identity(TestMember.CLUSTER_KEY, "operator", TestMember.GROUP),
+                    TestMember.GROUP,
+                    wanted)) {
+                Thread command = Thread.startVirtualThread(() -> catchThrowable(admin::setMembers));
+                logged.await();
+                group.stopAll();
+                command.interrupt();
+            }
+
+            old.stream().filter(member -> !wanted.contains(member)).forEach(member -> group.start(member.name(), old));
+            wanted.forEach(member -> group.start(member.name(), wanted));
+
+            assertThat(group.write("after").lines()).contains("first");
         }
     }
 
