@@ -32,6 +32,7 @@ public final class Catalog {
     private long version;
     private long heardOfVersion;
     private boolean catchingUp;
+    private boolean inTouch = true;
     private long weight;
 
     /** Starts at version 0, which knows only whom to ask for the real catalog. */
@@ -71,9 +72,18 @@ public final class Catalog {
         return version < heardOfVersion;
     }
 
+    /** Whether word of a newer version would get here now. A registry that is cut off goes on taking writes. */
+    public boolean isInTouch() {
+        return inTouch;
+    }
+
+    public void setInTouch(boolean isInTouch) {
+        inTouch = isInTouch;
+    }
+
     /** What to tell a client that names a room which is not here. */
     public Reason whyNoRoom() {
-        return hasCaughtUp() && !isBehind() ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
+        return hasCaughtUp() && !isBehind() && inTouch ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
     }
 
     /** Takes the entry that makes the next version. */

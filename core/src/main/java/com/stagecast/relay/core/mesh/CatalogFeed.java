@@ -153,6 +153,11 @@ public final class CatalogFeed {
         currency.setLeads(leads);
     }
 
+    /** What this role's pings say. */
+    Currency.Touch touch() {
+        return currency.touch();
+    }
+
     /** Replaces the whole catalog, as the registry does from a snapshot. */
     public void restore(long version, List<Entry> entries) {
         catalog.restore(version, entries);

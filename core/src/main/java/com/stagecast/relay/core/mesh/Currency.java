@@ -28,6 +28,15 @@ final class Currency {
     private boolean news;
     private long dueVersion;
     private long dueAtNs;
+    private long inTouchUntilNs;
+
+    /** How near a role is to the registry's leader, which alone knows that there is no newer version. */
+    enum Touch {
+        NONE,
+        /** Through sources that are all heard now. */
+        HEARS,
+        LEADS
+    }
 
     private record Waiter(long version, Consumer<Boolean> done) {}
 
@@ -42,6 +51,10 @@ final class Currency {
     void setLeads(boolean leading) {
         leads = leading;
         news = true;
+    }
+
+    Touch touch() {
+        return leads ? Touch.LEADS : catalog.isInTouch() ? Touch.HEARS : Touch.NONE;
     }
 
     /** Notes that the catalog or a neighbour's claim has changed. */
@@ -61,6 +74,7 @@ final class Currency {
 
     void onTick(long now) {
         review(now);
+        catalog.setInTouch(leads || now < inTouchUntilNs);
         answerWaiters(now);
     }
 
@@ -81,10 +95,15 @@ final class Currency {
         news = false;
         long claimed = 0;
         boolean vouched = leads;
+        inTouchUntilNs = Long.MIN_VALUE;
         for (Link link : links) {
             if (isSource(link) && link.isUp()) {
                 claimed = Math.max(claimed, link.newestVersion());
                 vouched |= link.hasCaughtUp();
+                // Between equals only the leader's own word counts, or hearsay would go round in a circle.
+                if (link.touch() == Touch.LEADS || (link.touch() == Touch.HEARS && link.role() != role)) {
+                    inTouchUntilNs = Math.max(inTouchUntilNs, now + Link.DOWN_AFTER_NS - link.silentNs());
+                }
             }
         }
         catalog.setHeardOfVersion(claimed);

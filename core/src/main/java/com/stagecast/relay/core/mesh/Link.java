@@ -50,6 +50,7 @@ public final class Link {
     private long rememberedVersion = UNCLAIMED;
     private long heardOfVersion;
     private boolean caughtUp;
+    private Currency.Touch touch = Currency.Touch.NONE;
     private String build = "";
     private int sessions;
 
@@ -212,6 +213,7 @@ public final class Link {
         rememberedVersion = UNCLAIMED;
         heardOfVersion = 0;
         caughtUp = false;
+        touch = Currency.Touch.NONE;
         sessions++;
         heard();
     }
@@ -249,6 +251,14 @@ public final class Link {
     /** Whether the other end last said that its catalog has caught up. */
     public boolean hasCaughtUp() {
         return caughtUp;
+    }
+
+    Currency.Touch touch() {
+        return touch;
+    }
+
+    void claimsTouch(Currency.Touch claim) {
+        touch = claim;
     }
 
     void claimsCaughtUp(boolean claim) {

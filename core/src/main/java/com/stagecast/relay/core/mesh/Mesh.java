@@ -406,7 +406,8 @@ public final class Mesh implements Machine {
                 .bool(catalog().hasCaughtUp())
                 .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0)
                 .varint(context.rememberedVersion())
-                .varint(histories.own() + 1));
+                .varint(histories.own() + 1)
+                .choice(feed.touch()));
     }
 
     private void onPing(Link link, Reader in) {
@@ -420,6 +421,7 @@ public final class Mesh implements Machine {
         link.hasHeardOf(in.varint());
         link.remembers(in.varint());
         histories.onClaim(link, in.varint() - 1);
+        link.claimsTouch(in.choice(Currency.Touch.values()));
     }
 
     private void onPong(Link link, Reader in) {

@@ -68,6 +68,7 @@ public final class SpeakerMachine implements Machine {
     private int tailsLeft;
     private @Nullable Reason refusal;
     private long refusedNs;
+    private long lastRefusedNs;
     private boolean ended;
 
     /** Throws {@link IllegalArgumentException} for a token that names no room, or is too long. */
@@ -227,7 +228,9 @@ public final class SpeakerMachine implements Machine {
             toldLanes = connected;
             events.onLanes(connected);
         }
-        if (refusal != null && connected == 0 && now - refusedNs > REFUSAL_STANDS_NS) {
+        // Doors take a second to find that they cannot tell whether a room exists, so that refusal has to come again.
+        long stoodNs = (refusal == Reason.NO_SUCH_ROOM ? lastRefusedNs : now) - refusedNs;
+        if (refusal != null && connected == 0 && stoodNs > REFUSAL_STANDS_NS) {
             end(refusal);
         }
         long next = Math.min(pingAtNs, tailsLeft > 0 ? tailAtNs : Long.MAX_VALUE);
@@ -344,6 +347,7 @@ public final class SpeakerMachine implements Machine {
             end(reason);
         } else if (reason != Reason.UNAVAILABLE && reason != Reason.OVERLOADED) {
             refusedNs = refusal == null ? env.nowNs() : refusedNs;
+            lastRefusedNs = env.nowNs();
             refusal = reason;
         }
     }

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
@@ -93,6 +94,54 @@ class StaleCatalogTest {
         stage.run(3 * SECOND);
 
         assertThat(fan.ended).as("the end of a listener of the open room").isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutThatHealsWhileJoinsWaitSeatsNobodyInTheOldRoom(boolean bridgesToo) {
+        Set<Address> cutOff = addresses(node -> node.cell().equals(MUTE_CELL) && (bridgesToo || node.has(Role.VOICE)));
+        Set<Address> sources = addresses(node -> bridgesToo ? node.cell().isEmpty() : node.has(Role.BRIDGE));
+        for (int round = 0; round < 8; round++) {
+            stage.lost = (from, to) -> sources.contains(from) && cutOff.contains(to);
+            stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+            stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+            Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
+            stage.run(200 * MS + round * 25 * MS);
+
+            stage.lost = (_, _) -> false;
+            stage.run(2 * SECOND);
+
+            assertThat(fan.ended).as("the end of a listener of the open room").isNull();
+            assertThat(fan.cells).isNotEmpty();
+            stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+            stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+            stage.run(3 * SECOND);
+        }
+    }
+
+    @Test
+    void aRoomThatOnlyACutOffRegistryKnowsIsNotSaidNotToExist() {
+        Set<Address> registry = addresses(node -> node.has(Role.REGISTRY));
+        Set<Address> others = addresses(node -> !node.has(Role.REGISTRY));
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.run(2 * SECOND);
+        stage.lost = (from, to) ->
+                (registry.contains(from) && others.contains(to)) || (others.contains(from) && registry.contains(to));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
+        Fan astray = new Fan(stage.cluster.token("fan", "no such room", Claims.Access.LISTENER));
+        stage.run(6 * SECOND);
+        assertThat(fan.ended).isNull();
+        assertThat(ann.ended).isNull();
+
+        stage.lost = (_, _) -> false;
+        stage.run(SECOND);
+        stage.cluster.ok(new Write.GrantFloor(Stage.ROOM, "ann"));
+        stage.run(4 * SECOND);
+
+        assertThat(fan.frames).isPositive();
+        assertThat(astray.ended).isEqualTo(Cause.NO_SUCH_ROOM);
     }
 
     @Test
