@@ -100,6 +100,7 @@ final class Currency {
             if (isSource(link) && link.isUp()) {
                 claimed = Math.max(claimed, link.newestVersion());
                 vouched |= link.hasCaughtUp();
+                link.onOwnVersion(catalog.version());
                 // Between equals only the leader's own word counts, or hearsay would go round in a circle.
                 if (link.touch() == Touch.LEADS || (link.touch() == Touch.HEARS && link.role() != role)) {
                     inTouchUntilNs = Math.max(inTouchUntilNs, now + Link.DOWN_AFTER_NS - link.silentNs());

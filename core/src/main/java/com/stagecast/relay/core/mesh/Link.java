@@ -50,6 +50,8 @@ public final class Link {
     private long rememberedVersion = UNCLAIMED;
     private long heardOfVersion;
     private boolean caughtUp;
+    private boolean hasPingedSinceBreak;
+    private boolean isInStep;
     private Currency.Touch touch = Currency.Touch.NONE;
     private String build = "";
     private int sessions;
@@ -215,11 +217,29 @@ public final class Link {
         caughtUp = false;
         touch = Currency.Touch.NONE;
         sessions++;
+        onBreak();
         heard();
     }
 
     void heard() {
+        if (!isUp()) {
+            onBreak();
+        }
         heardNs = env.nowNs();
+    }
+
+    private void onBreak() {
+        hasPingedSinceBreak = false;
+        isInStep = false;
+    }
+
+    /** For a source of the catalog: whether what it took in while the link was last down has got here. */
+    public boolean isInStep() {
+        return isInStep && isUp();
+    }
+
+    void onOwnVersion(long version) {
+        isInStep |= hasPingedSinceBreak && version >= newestVersion();
     }
 
     void runs(String version) {
@@ -237,6 +257,7 @@ public final class Link {
     /** A ping names the newest. */
     void claimsNoMoreThan(long version) {
         catalogVersion = Math.min(catalogVersion, version);
+        hasPingedSinceBreak = true;
     }
 
     /** The newest catalog version that the other end has, or has said that it lacks. */

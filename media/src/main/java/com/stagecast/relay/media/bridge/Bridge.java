@@ -158,7 +158,9 @@ public final class Bridge implements Machine, FrameSink {
     private IntCollection liveSlots() {
         IntCollection live = new IntArrayList();
         for (Slot slot : mesh.catalog().slots()) {
-            if (brokers.isAlive(mesh.link(slot.broker(), Role.BROKER), slot.id(), BROKER_DEAD_AFTER_NS)) {
+            Link broker = mesh.link(slot.broker(), Role.BROKER);
+            // Joins wait for this word, so it must not overtake the end of their room.
+            if (broker != null && broker.isInStep() && brokers.isAlive(broker, slot.id(), BROKER_DEAD_AFTER_NS)) {
                 live.add(slot.id());
             }
         }

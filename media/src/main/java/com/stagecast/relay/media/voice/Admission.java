@@ -205,7 +205,9 @@ final class Admission {
             return;
         }
         boolean settled = join.receipt() == null || nowNs - seat.audience.outageNs >= AFTER_OUTAGE_NS;
-        if (settled && seats.audiences.isFeedAlive(seat.audience.room)) {
+        if (catalog.room(seat.audience.room) == null) {
+            seats.close(seat, Reason.UNAVAILABLE); // Another room may have the name by now.
+        } else if (settled && seats.audiences.isFitToJoin(seat.audience.room)) {
             seat.claim = roster.join(seat.audience.room, seat.participant, join.receipt(), join.begunNs(), seat);
         } else if (nowNs >= join.untilNs()) {
             seats.close(seat, Reason.UNAVAILABLE);

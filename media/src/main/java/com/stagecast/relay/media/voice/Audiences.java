@@ -2,12 +2,14 @@ package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -85,6 +87,11 @@ final class Audiences implements FrameSink {
     boolean isFeedAlive(long room) {
         Audience audience = byRoom.get(room);
         return (audience != null && env.nowNs() - audience.fedNs < CellFeed.LONGEST_QUIET_NS) || feed.isAlive(room);
+    }
+
+    /** After a cut, word of a feed comes sooner than the catalog's news, by which a name may mean another room. */
+    boolean isFitToJoin(long room) {
+        return isFeedAlive(room) && mesh.links(Role.BRIDGE).stream().anyMatch(Link::isInStep);
     }
 
     /** False if this server carries open rooms, and gets none of them. */

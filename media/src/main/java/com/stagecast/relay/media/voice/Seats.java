@@ -113,7 +113,8 @@ final class Seats {
         seat.generation = receipt.generation();
         Reason objection = rules.objection(seat.pass());
         if (objection != null) {
-            close(seat, objection);
+            // It was never in that room, and another may have the name by now.
+            close(seat, objection == Reason.ROOM_ENDED ? Reason.UNAVAILABLE : objection);
         } else {
             bidders.add(seat);
             setState(seat, Seat.State.SEATED);
