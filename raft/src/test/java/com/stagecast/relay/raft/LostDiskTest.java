@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.KeySet;
@@ -14,6 +15,7 @@ import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -241,6 +243,22 @@ class LostDiskTest {
                     .hasMessageContaining("present cluster file");
             group.stop("m0");
             assertThat(group.startAll().settledLines()).contains("first", "acknowledged");
+        }
+    }
+
+    @Test
+    void aMemberWhoseLogIsCutBackToBeforeItJoinedStillVotes() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("first " + "x".repeat(TestGroup.SEGMENT_BYTES / 8));
+            group.seeds.add(TestGroup.newMember("new"));
+            group.start("new");
+            group.setMembers();
+            group.settledLines();
+            group.stopAll();
+            Path log = Disks.files(group.disk("new"), "log_.*").getFirst();
+            Files.writeString(log, Files.readString(log, ISO_8859_1).replace("first", "burst"), ISO_8859_1);
+
+            assertThat(group.startAll().settledLines().getFirst()).startsWith("first");
         }
     }
 

@@ -133,6 +133,7 @@ public final class RoomServer implements Machine, CellRecords {
             if (log.lacksFounder()) {
                 mesh.links(Role.REGISTRY).forEach(member -> member.send(new Writer().choice(Topic.FOUNDING)));
             }
+            mesh.feed().setAssignments(directory.weight());
             lookout.onRound();
             upkeep.onRound(log.isLeader(), now);
             desk.onRound();

@@ -8,6 +8,7 @@ import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
@@ -17,6 +18,7 @@ import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -30,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,12 +46,38 @@ class DirectoryMemoryTest {
     private final SigningKey clusterKey = SigningKey.generate(world.random());
     private final List<Long> verdicts = new ArrayList<>();
     private final List<Supplier<byte[]>> reports = new ArrayList<>();
+    private Counter capacity;
     private long tenure;
     private long answered;
 
     @ParameterizedTest
     @CsvSource({"128, 512, true", "512, 512, false", "512, 128, true"})
     void refusesNewcomersWhomItsHeapCannotHold(long heapMib, long followersMib, boolean fills) {
+        Consumer<DirectoryMessage> send = open(heapMib, followersMib);
+        bring(send, BATCHES);
+
+        assertThat(verdicts).hasSize(BATCHES * SEATS_EACH);
+        assertThat(verdicts.subList(0, 70_000)).doesNotContain(DirectoryMessage.Committed.FULL);
+        assertThat(verdicts.getLast() == DirectoryMessage.Committed.FULL).isEqualTo(fills);
+        send.accept(batch(BATCHES + 1, 1));
+        world.runFor(100 * MS);
+        assertThat(verdicts.getLast()).as("for one who has an assignment").isEqualTo(1);
+    }
+
+    @Test
+    void aFullDirectoryOffersTheCatalogNoneOfWhatItsAssignmentsTake() {
+        Consumer<DirectoryMessage> send = open(200, 200);
+        world.runFor(2 * SECOND);
+        assertThat(capacity.value()).isGreaterThan(3 * Capacity.LEAST);
+
+        bring(send, 2 * BATCHES);
+        world.runFor(2 * SECOND);
+
+        assertThat(verdicts.getLast()).isEqualTo(DirectoryMessage.Committed.FULL);
+        assertThat(capacity.value()).isEqualTo(Capacity.LEAST);
+    }
+
+    private Consumer<DirectoryMessage> open(long heapMib, long followersMib) {
         NodeContext follower = context(node(3, Role.DIRECTORY), followersMib << 20);
         var _ = new RoomServer(follower, state -> new SoloLog(follower.env(), state, reports));
         NodeContext member = context(NODES.getFirst(), heapMib << 20);
@@ -61,21 +90,18 @@ class DirectoryMemoryTest {
         world.runFor(SECOND);
         send.accept(new DirectoryMessage.Open(1));
         world.runFor(100 * MS);
+        capacity = member.env().counters().get("catalog_capacity_bytes");
+        return send;
+    }
 
-        for (int number = 1; number <= BATCHES; number++) {
+    private void bring(Consumer<DirectoryMessage> send, int batches) {
+        for (int number = 1; number <= batches; number++) {
             send.accept(batch(number, number));
             if (number % DirectoryMessage.WINDOW == 0) {
                 long last = number;
                 world.runUntil(() -> answered == last, SECOND);
             }
         }
-
-        assertThat(verdicts).hasSize(BATCHES * SEATS_EACH);
-        assertThat(verdicts.subList(0, 70_000)).doesNotContain(DirectoryMessage.Committed.FULL);
-        assertThat(verdicts.getLast() == DirectoryMessage.Committed.FULL).isEqualTo(fills);
-        send.accept(batch(BATCHES + 1, 1));
-        world.runFor(100 * MS);
-        assertThat(verdicts.getLast()).as("for one who has an assignment").isEqualTo(1);
     }
 
     private DirectoryMessage batch(int number, int listeners) {

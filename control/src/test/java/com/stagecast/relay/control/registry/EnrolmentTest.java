@@ -208,7 +208,9 @@ class EnrolmentTest {
     void norDoesOneThatComesBackWithABrokerOfItsOwn() {
         startBroker(node("old-broker", 10, Role.BROKER), file(1));
 
-        aRegistryThatWasReplacedAndRemovedTakesNoWrite();
+        assertThat(writeAtTheOldRegistry(BROKER, file(7)))
+                .as("a write that no running node will get")
+                .isInstanceOf(Answer.Failed.class);
     }
 
     /** The witness has these nodes in a catalog whose version has leapt, as a restore has it do. */

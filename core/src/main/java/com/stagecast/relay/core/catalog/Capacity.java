@@ -17,13 +17,19 @@ public record Capacity(long bytes, String node) implements Comparable<Capacity> 
         bytes = Math.max(LEAST, bytes);
     }
 
-    public static Capacity of(Node node, long heapBytes) {
-        return new Capacity(unreserved(node, heapBytes) / copies(node), node.name());
+    /** @param assignments the weight of those that its directory holds, if it has one */
+    public static Capacity of(Node node, long heapBytes, long assignments) {
+        long taken = Math.max(0, assignments - reserved(Role.DIRECTORY));
+        return new Capacity((unreserved(node, heapBytes) - taken) / copies(node), node.name());
     }
 
-    /** The weight of assignments that a directory may hold: what is set aside for them, and what its catalog leaves. */
+    /**
+     * The weight of assignments that a directory may hold: what is set aside for them, and what its catalog leaves. That keeps the
+     * eighth which is for removals, and may always grow to the least.
+     */
     public static long forAssignments(Node node, long heapBytes, Catalog catalog) {
-        return reserved(Role.DIRECTORY) + Math.max(0, unreserved(node, heapBytes) - copies(node) * catalog.weight());
+        long kept = Math.max(LEAST, catalog.weight() / 7 * 8);
+        return reserved(Role.DIRECTORY) + Math.max(0, unreserved(node, heapBytes) - copies(node) * kept);
     }
 
     /** A quarter of the heap is left for the collector to work in. */

@@ -30,9 +30,10 @@ final class Capacities {
     private final Catalog catalog;
     private final Collection<Link> links;
     private final Counters counters;
-    private final Word own;
+    private final NodeContext context;
     private final Map<String, Told> told = new TreeMap<>();
     private final Writer out = new Writer();
+    private Word own;
     private long tellAtNs;
 
     private record Told(Link link, List<Word> words) {}
@@ -57,8 +58,18 @@ final class Capacities {
         this.catalog = catalog;
         this.links = links;
         counters = context.env().counters();
-        own = new Word(
-                Topology.isInCell(role) ? context.self().cell() : "", Capacity.of(context.self(), context.heapBytes()));
+        this.context = context;
+        own = ownBeside(0);
+    }
+
+    void setAssignments(long weight) {
+        own = ownBeside(weight);
+    }
+
+    private Word ownBeside(long assignments) {
+        return new Word(
+                Topology.isInCell(role) ? context.self().cell() : "",
+                Capacity.of(context.self(), context.heapBytes(), assignments));
     }
 
     /**

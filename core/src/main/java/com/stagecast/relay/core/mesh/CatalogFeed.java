@@ -123,6 +123,11 @@ public final class CatalogFeed {
         return capacities.limit();
     }
 
+    /** For a directory: the weight of its assignments, which share the heap with the catalog. */
+    public void setAssignments(long weight) {
+        capacities.setAssignments(weight);
+    }
+
     /** Calls back after each change. */
     public void watch(Consumer<Change> watcher) {
         watchers.add(watcher);
