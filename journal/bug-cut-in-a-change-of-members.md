@@ -9,11 +9,13 @@ A group of two stopped in the same way when damage cut the later member's log ba
 
 **Fix.** `Enfranchisement` starts such a member as a follower once the gate allows it a vote. A leader that is to leave first hands over to a member that stays.
 
+Ratis also gives no vote to a candidate that the voter's own log lacks. Tests written for that showed two more stops:
+
+- A newcomer had synced the change before its leader. During a change, a leader now sends only what it has synced.
+- One of two members had an image from before the other joined. It now sets that aside, and is refilled.
+
 **Rejected.** Cutting the unfinished change off the log: with an old disk among them, the members cannot know that it was never committed.
 
-**Cost.** Two private fields of Ratis, whose version is pinned. Removing the leader takes its election before the change, and not after.
+**Cost.** Two private fields of Ratis, whose version is pinned. Removing the leader takes its election before the change, and not after. A write during a change waits for two syncs in turn.
 
-**Left.** A follower can sync an entry a moment before its leader. If the power goes just then, and only a newcomer or a member that is leaving has the entry, nobody may be electable. That has not been shown.
-With all members present, `records recover` then loses nothing.
-
-**Tests.** `OperatorTest.outlivesAPowerCutInAChangeOfMembers`, `LostDiskTest.aMemberWhoseLogIsCutBackToBeforeItJoinedStillVotes`.
+**Tests.** `OperatorTest.outlivesAPowerCut…`, `aGroupOfTwoOutlivesAnImageFromBeforeItsOtherMemberJoined`, `LostDiskTest.aMemberWhoseLogIsCutBackToBeforeItJoinedStillVotes`.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** What a leader sends to one follower, where that differs from Ratis. On that follower's own thread. */
 abstract class Appender extends GrpcLogAppender {
     private static final Duration CUT_LINK_PAUSE = Duration.ofMillis(20);
+    private static final Duration SYNC_POLL = Duration.ofMillis(1);
 
     /** Ratis keeps up to 8 MiB of a transfer that failed for 24 s, so at this pace a follower holds at most 64 MiB. */
     private static final Duration SNAPSHOT_RETRY = Duration.ofSeconds(3);
@@ -56,7 +57,26 @@ abstract class Appender extends GrpcLogAppender {
         if (!reachesFollower() || (owesSnapshot && getHeartbeatWaitTimeMs() > 0)) {
             return null;
         }
-        return super.newAppendEntriesRequest(callId, heartbeat || owesSnapshot);
+        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat || owesSnapshot);
+        if (request != null && outrunsChange(request)) {
+            LockSupport.parkNanos(SYNC_POLL.toNanos());
+            return null;
+        }
+        return request;
+    }
+
+    /**
+     * While the members change, nobody gets what the leader has not synced. After a power cut the longest log could otherwise be
+     * at a newcomer whom the others do not know, or at a member that is leaving, and Ratis elects neither.
+     */
+    private boolean outrunsChange(AppendEntriesRequestProto request) {
+        int count = request.getEntriesCount();
+        boolean changing = !getServer().getRaftConf().getPreviousPeers().isEmpty()
+                || request.getEntriesList().stream()
+                        .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0);
+        return count > 0
+                && changing
+                && request.getEntries(count - 1).getIndex() > getRaftLog().getFlushIndex();
     }
 
     @Override

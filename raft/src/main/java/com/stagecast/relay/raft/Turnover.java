@@ -124,6 +124,9 @@ final class Turnover {
                     .mapToLong(other -> other.history().start())
                     .max()
                     .orElse(0);
+            if (leavingFor == 0 && census.lacksOnlyFellow()) {
+                leavingFor = System.currentTimeMillis();
+            }
             if (leavingFor == 0
                     && given != null
                     && all(census, "to be restarted", other -> !other.caughtUp())
@@ -144,7 +147,7 @@ final class Turnover {
             files.adoptDraft();
         }
         LOG.warn(
-                "{} takes the restored or recovered records of {}. What it had is in {}",
+                "{} takes newer, restored or recovered records of {}. What it had is in {}",
                 setup.name(),
                 setup.group().name(),
                 aside);

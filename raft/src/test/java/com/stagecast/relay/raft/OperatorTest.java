@@ -3,7 +3,6 @@ package com.stagecast.relay.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -24,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -390,38 +391,99 @@ class OperatorTest {
         try (TestGroup group = new TestGroup(root, size).startAll()) {
             TestMember leader = group.write("first");
             List<Member> old = List.copyOf(group.seeds);
-            List<Member> wanted = new ArrayList<>(old);
-            wanted.removeIf(member -> leaving.equals(member.name().equals(leader.name) ? "leader" : "follower"));
-            for (int i = 0; i < added; i++) {
-                wanted.add(TestGroup.newMember("new" + i));
-                group.seeds.add(wanted.getLast());
-                group.start("new" + i, wanted);
-            }
+            List<Member> wanted = startNewcomers(group, added, leader, leaving);
             CountDownLatch logged = new CountDownLatch(1);
             for (Member member : old) {
                 TestMember running = group.get(member.name());
                 running.consult(fellows -> running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer));
-                running.consult(fellows -> running.onSync = () -> {
-                    if (!fellows.lacks("new0")) {
-                        logged.countDown();
-                    }
-                });
+                whenItSyncsTheChange(running, logged::countDown);
             }
-            try (GroupAdmin admin = new GroupAdmin(
-                    TestMember.identity(TestMember.CLUSTER_KEY, "operator", TestMember.GROUP),
-                    TestMember.GROUP,
-                    wanted)) {
-                Thread command = Thread.startVirtualThread(() -> catchThrowable(admin::setMembers));
-                logged.await();
-                group.stopAll();
-                command.interrupt();
-            }
+            cutThePowerInAChange(group, wanted, logged);
 
-            old.stream().filter(member -> !wanted.contains(member)).forEach(member -> group.start(member.name(), old));
-            wanted.forEach(member -> group.start(member.name(), wanted));
-
+            restartAll(group, old, wanted);
             assertThat(group.write("after").lines()).contains("first");
         }
+    }
+
+    @Test
+    void outlivesAPowerCutBeforeItsLeaderHasSyncedAChangeOfMembers() throws Exception {
+        try (TestGroup group = new TestGroup(root.resolve("group"), 2).startAll()) {
+            TestMember leader = group.write("first");
+            List<Member> old = List.copyOf(group.seeds);
+            List<Member> wanted = startNewcomers(group, 1, leader, "follower");
+            Path unsynced = root.resolve("unsynced");
+            Disks.copy(group.disk(leader.name), unsynced);
+            CountDownLatch sent = new CountDownLatch(1);
+            whenItSyncsTheChange(leader, () -> {
+                LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+                leader.cutFrom = _ -> true;
+                sent.countDown();
+            });
+            cutThePowerInAChange(group, wanted, sent);
+            Disks.copy(unsynced, group.disk(leader.name));
+
+            restartAll(group, old, wanted);
+            assertThat(group.write("after").lines()).contains("first");
+        }
+    }
+
+    @Test
+    void aGroupOfTwoOutlivesAnImageFromBeforeItsOtherMemberJoined() throws Exception {
+        try (TestGroup group = new TestGroup(root.resolve("group"), 2).startAll()) {
+            group.write("first");
+            group.stopAll();
+            Disks.copy(group.disk("m0"), root.resolve("image"));
+            group.startAll().write("second");
+            group.seeds.set(1, TestGroup.newMember("new"));
+            group.start("new");
+            group.setMembers();
+            group.stop("m1");
+            group.write("third");
+            group.stopAll();
+
+            Disks.copy(root.resolve("image"), group.disk("m0"));
+
+            assertThat(group.startAll().settledLines()).contains("first", "second", "third");
+        }
+    }
+
+    /** Returns the members that the group is to have. */
+    private static List<Member> startNewcomers(TestGroup group, int count, TestMember leader, String leaving) {
+        List<Member> wanted = new ArrayList<>(group.seeds);
+        wanted.removeIf(member -> leaving.equals(member.name().equals(leader.name) ? "leader" : "follower"));
+        for (int i = 0; i < count; i++) {
+            wanted.add(TestGroup.newMember("new" + i));
+            group.seeds.add(wanted.getLast());
+            group.start("new" + i, wanted);
+        }
+        return wanted;
+    }
+
+    private static void whenItSyncsTheChange(TestMember member, Runnable then) {
+        member.consult(fellows -> member.onSync = () -> {
+            if (!fellows.lacks("new0")) {
+                then.run();
+            }
+        });
+    }
+
+    private static void cutThePowerInAChange(TestGroup group, List<Member> wanted, CountDownLatch moment)
+            throws InterruptedException {
+        try (GroupAdmin admin = new GroupAdmin(
+                TestMember.identity(TestMember.CLUSTER_KEY, "operator", TestMember.GROUP), TestMember.GROUP, wanted)) {
+            Thread command = Thread.startVirtualThread(new FutureTask<>(() -> {
+                admin.setMembers();
+                return null;
+            }));
+            moment.await();
+            group.stopAll();
+            command.interrupt();
+        }
+    }
+
+    private static void restartAll(TestGroup group, List<Member> old, List<Member> wanted) {
+        old.stream().filter(member -> !wanted.contains(member)).forEach(member -> group.start(member.name(), old));
+        wanted.forEach(member -> group.start(member.name(), wanted));
     }
 
     @Test

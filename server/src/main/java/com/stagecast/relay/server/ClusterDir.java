@@ -179,7 +179,7 @@ public record ClusterDir(Path path) {
         return path.resolve("data").resolve(node);
     }
 
-    /** The token keys that a voice server has trusted. */
+    /** The token keys that a node has trusted. */
     public Path tokenKeyHistory(String node) {
         return data(node).resolve("token-keys.json");
     }

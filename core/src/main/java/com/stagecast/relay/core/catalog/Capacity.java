@@ -17,7 +17,7 @@ public record Capacity(long bytes, String node) implements Comparable<Capacity> 
         bytes = Math.max(LEAST, bytes);
     }
 
-    /** @param assignments the weight of those that its directory holds, if it has one */
+    /** Takes the weight of the assignments that its directory holds, or 0. */
     public static Capacity of(Node node, long heapBytes, long assignments) {
         long taken = Math.max(0, assignments - reserved(Role.DIRECTORY));
         return new Capacity((unreserved(node, heapBytes) - taken) / copies(node), node.name());

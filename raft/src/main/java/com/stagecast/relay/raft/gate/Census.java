@@ -35,6 +35,24 @@ public record Census(Standing self, List<Standing> others, List<Member> listed) 
         return others.stream().anyMatch(other -> other.replaces(self));
     }
 
+    /**
+     * Whether this member is one of two, and its log is from before the other joined. That one needs its vote, and Ratis gives
+     * none to a stranger. The other's log goes further, so it has all that this one's can have had acknowledged.
+     */
+    public boolean lacksOnlyFellow() {
+        Standing longest = longest();
+        return members().size() == 2
+                && isMember(self.name())
+                && isMember(longest.name())
+                && longest.disk() == Disk.USED
+                && !longest.leads()
+                && self.disk() != Disk.EMPTY
+                && longest.last().compareTo(self.last()) > 0
+                && holderOfOrder().isEmpty()
+                && listed.stream().anyMatch(member -> member.name().equals(longest.name()))
+                && self.members().stream().noneMatch(member -> member.name().equals(longest.name()));
+    }
+
     /** Whether nobody has records, although all were added to a group that had some. */
     boolean lacksFounder() {
         return last().equals(Standing.NOTHING)

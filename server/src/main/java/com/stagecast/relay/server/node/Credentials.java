@@ -11,7 +11,6 @@ import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
@@ -45,7 +44,7 @@ final class Credentials implements Tokens, AutoCloseable {
     private List<String> loaded;
     private FileTime tokensDate;
 
-    /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt */
+    /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt, and to know a stale file */
     Credentials(Node node, Path jwks, Path keyHistory, NodeKeys keys, Counters counters) throws IOException {
         this.keyHistory = keyHistory;
         this.node = node;
@@ -151,7 +150,7 @@ final class Credentials implements Tokens, AutoCloseable {
     private TokenKeys verifier(String earlier) throws IOException {
         try {
             TokenKeys next = new TokenKeys(Files.readString(jwks), earlier);
-            if (node.has(Role.VOICE) && !next.history().equals(earlier)) {
+            if (!next.history().equals(earlier)) {
                 remember(next.history());
             }
             return next;
@@ -160,7 +159,7 @@ final class Credentials implements Tokens, AutoCloseable {
         }
     }
 
-    /** A voice server must start, and take new keys, even on a disk that is full. */
+    /** A node must start, and take new keys, even on a disk that is full. */
     private void remember(String history) {
         try {
             Files.createDirectories(keyHistory.resolve("..").normalize());

@@ -231,12 +231,7 @@ class RunningNodeTest {
                 .mint(new Claims("ann", "final", Claims.Access.LISTENER, nowMs, nowMs));
 
         for (int start = 0; start < 2; start++) {
-            try (Credentials credentials = new Credentials(
-                    dir.read().node("one").node(),
-                    dir.jwksFile(),
-                    dir.tokenKeyHistory("one"),
-                    dir.keys("one"),
-                    new Counters())) {
+            try (Credentials credentials = credentialsOf("one")) {
                 assertThat(credentials.accepts(old, nowMs)).isFalse();
                 assertThat(credentials.wasSignedByRetiredKey(old, nowMs)).isTrue();
                 assertThat(credentials.wasSignedByRetiredKey(forged, nowMs)).isFalse();
@@ -249,16 +244,14 @@ class RunningNodeTest {
         String old = token("", Claims.Access.ADMIN);
         String stale = Files.readString(dir.jwksFile());
         long nowMs = System.currentTimeMillis();
-        try (Credentials credentials = new Credentials(
-                dir.read().node("one").node(),
-                dir.jwksFile(),
-                dir.tokenKeyHistory("one"),
-                dir.keys("one"),
-                new Counters())) {
+        assertThat(dir.read().node("two").node().has(Role.VOICE)).isFalse();
+        try (Credentials credentials = credentialsOf("two")) {
             dir.tokenKeys().rotate();
             dir.tokenKeys().retire();
             credentials.follow();
+        }
 
+        try (Credentials credentials = credentialsOf("two")) {
             Path copy = Files.writeString(dir.path().resolve("copy"), stale);
             Files.setLastModifiedTime(copy, FileTime.fromMillis(nowMs - 60_000));
             Files.move(copy, dir.jwksFile(), StandardCopyOption.ATOMIC_MOVE);
@@ -572,6 +565,15 @@ class RunningNodeTest {
 
     private String probe(String node, String path) throws IOException {
         return LocalCluster.probe(dir.read().node(node), path);
+    }
+
+    private Credentials credentialsOf(String name) throws IOException {
+        return new Credentials(
+                dir.read().node(name).node(),
+                dir.jwksFile(),
+                dir.tokenKeyHistory(name),
+                dir.keys(name),
+                new Counters());
     }
 
     private static void await(Callable<Boolean> condition) throws Exception {
