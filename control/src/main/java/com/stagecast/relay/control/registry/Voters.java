@@ -34,6 +34,9 @@ final class Voters {
     private final Map<String, Report> reports = new HashMap<>();
     private final Map<List<String>, Long> reachedTogether = new HashMap<>();
 
+    /** By lane: what its voters and the other lane's have blocked at one time. */
+    private final long[] reachedWithOtherLane = new long[Lane.values().length];
+
     /** @param sentNs the earliest at which the voter can have said it */
     private record Report(String cell, long version, long sentNs, long atNs) {}
 
@@ -79,25 +82,26 @@ final class Voters {
                         : new Report(roomServer.cell(), progress.version(), sentNs, now));
         boolean moved = version(progress.voter()) > before && before < catalog.version();
         if (moved) {
-            electorates().forEach(this::reachedByBlockingSet);
+            Stream.of(Lane.values()).forEach(this::blockedBelow); // while this report counts
         }
         return moved;
     }
 
     /** From now on the cells can grant a broker of this lane no lease with a version below this. */
     long blockedBelow(Lane lane) {
-        return blockedBelow(lane, this::reachedByBlockingSet);
+        return blockedBelow(lane, voters -> reached(lane, voters));
     }
 
     Map<Lane, Blocked> blocked() {
         return Stream.of(Lane.values())
                 .collect(Collectors.toMap(
                         lane -> lane,
-                        lane -> new Blocked(blockedBelow(lane), blockedBelow(lane, this::reachedAfterRestart))));
+                        lane -> new Blocked(
+                                blockedBelow(lane), blockedBelow(lane, voters -> reachedAfterRestart(lane, voters)))));
     }
 
-    private long reachedAfterRestart(List<String> voters) {
-        return voters.size() == 1 ? Long.MAX_VALUE : reachedByBlockingSet(voters);
+    private long reachedAfterRestart(Lane lane, List<String> voters) {
+        return voters.size() == 1 ? Long.MAX_VALUE : reached(lane, voters);
     }
 
     private long blockedBelow(Lane lane, ToLongFunction<List<String>> reached) {
@@ -121,7 +125,11 @@ final class Voters {
 
     /** Whether enough of a lane's voters are heard for a barrier to pass. */
     boolean areInTouch(Lane lane) {
-        return ofBlockingSet(Electorate.of(catalog, lane), voter -> isHeard(voter) ? 1 : 0) > 0;
+        List<String> voters = Electorate.of(catalog, lane);
+        List<String> others = Electorate.of(catalog, lane.other());
+        ToLongFunction<String> heard = voter -> isHeard(voter) ? 1 : 0;
+        boolean isAided = isVacant(lane.other()) || others.size() == 1 || ofBlockingSet(others, heard) > 0;
+        return (isAided ? ofBlockingSet(voters, heard) : ofUnaidedSet(voters, heard)) > 0;
     }
 
     /**
@@ -129,7 +137,7 @@ final class Voters {
      * voter, and the brokers have that catalog: one that restarts with an older takes its first lease from the registry.
      */
     boolean isRetired(FormerVoters former) {
-        return reachedByBlockingSet(former.voters()) >= former.until()
+        return reached(former.lane(), former.voters()) >= former.until()
                 || (former.voters().size() == 1
                         && lastHolders(former.lane()).allMatch(broker -> brokers.hasReached(broker, former.until())));
     }
@@ -156,12 +164,43 @@ final class Voters {
                 .toList();
     }
 
+    private long reached(Lane lane, List<String> voters) {
+        long unaided = reachedUnaided(voters);
+        return Electorate.leansOnOtherLane(voters) ? Math.max(unaided, reachedWithOtherLane(lane)) : unaided;
+    }
+
     /**
      * Only reports of about the same time count together. A voter that restarts can catch up from the others, and so lose a
      * version that they had yet to get.
      */
-    private long reachedByBlockingSet(List<String> voters) {
-        return reachedTogether.merge(voters, ofBlockingSet(voters, this::version), Math::max);
+    private long reachedUnaided(List<String> voters) {
+        return reachedTogether.merge(voters, ofUnaidedSet(voters, this::version), Math::max);
+    }
+
+    /** A lane with no broker vouches for nobody, and its next broker has all that is in the catalog now. */
+    private long reachedWithOtherLane(Lane lane) {
+        long other = isVacant(lane.other()) ? catalog.version() : reachedNow(lane.other());
+        int at = lane.ordinal();
+        reachedWithOtherLane[at] =
+                Math.max(reachedWithOtherLane[at], Math.min(catalog.version(), Math.min(reachedNow(lane), other)));
+        return reachedWithOtherLane[at];
+    }
+
+    /** By each of a lane's present and former electorates under whose lease a broker would vouch. */
+    private long reachedNow(Lane lane) {
+        Stream<List<String>> former = state.formerVoters().stream()
+                .filter(each -> each.lane() == lane && reachedUnaided(each.voters()) < each.until())
+                .filter(each -> reachedWithOtherLane[lane.ordinal()] < each.until())
+                .map(FormerVoters::voters);
+        return Stream.concat(Stream.of(Electorate.of(catalog, lane)), former)
+                .filter(voters -> voters.size() > 1)
+                .mapToLong(voters -> Math.max(reachedUnaided(voters), ofBlockingSet(voters, this::version)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private boolean isVacant(Lane lane) {
+        return lastHolders(lane).findAny().isEmpty();
     }
 
     /** The highest value that all of some blocking set have. */
@@ -171,6 +210,13 @@ final class Voters {
         }
         long[] values = voters.stream().mapToLong(value).sorted().toArray();
         return voters.isEmpty() ? Long.MAX_VALUE : values[values.length - blockingSetSize(voters)];
+    }
+
+    /** The same for a set that needs nothing of the other lane. Of voters who may catch up from there, that is all. */
+    private static long ofUnaidedSet(List<String> voters, ToLongFunction<String> value) {
+        return Electorate.leansOnOtherLane(voters)
+                ? voters.stream().mapToLong(value).min().orElseThrow()
+                : ofBlockingSet(voters, value);
     }
 
     /**

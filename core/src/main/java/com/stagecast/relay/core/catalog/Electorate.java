@@ -32,6 +32,14 @@ public final class Electorate {
         return !voters.isEmpty() && voters.getLast().endsWith(AS_SECOND);
     }
 
+    /**
+     * Whether a lease needs some one voter, who after a restart can thus not catch up with a broker that has one without it. It
+     * goes by the other lane instead. A lone voter does not.
+     */
+    public static boolean leansOnOtherLane(List<String> voters) {
+        return voters.size() == 2 || isSeconded(voters);
+    }
+
     /** For a bridge with seconds: the highest value that all of some set which grants a lease have. */
     public static long granted(List<String> voters, ToLongFunction<String> value) {
         return Math.min(

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 public sealed interface FenceMessage {
     /**
      * A broker asks every registry member and every bridge for a lease. A voter that has just started asks the same of the
-     * registry, through its room server, and later of the brokers, to learn how far it must catch up before it votes.
+     * registry, through its room server, and later of the brokers, to learn how far it must catch up before it votes. A broker
+     * with no lease passes that on to the other lane's.
      */
     record LeaseRequest(long nonce) implements FenceMessage {}
 

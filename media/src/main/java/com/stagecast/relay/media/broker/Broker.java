@@ -48,7 +48,7 @@ public final class Broker implements Machine {
         env = context.env();
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
-        lease = new Lease(env, mesh, self.lane());
+        lease = new Lease(env, mesh, self);
         airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
         witness = new Witness(env, mesh.catalog(), airtime);
         numbering = new Numbering(context, mesh);
@@ -132,6 +132,9 @@ public final class Broker implements Machine {
 
     private void onFence(Link from, Reader in) {
         switch (FenceMessage.read(in)) {
+            case FenceMessage.LeaseGrant word when from.role() == Role.BROKER -> lease.onOtherLanesWord(from, word);
+            case FenceMessage.LeaseRequest(long nonce)
+            when from.role() == Role.BROKER -> lease.vouchToOtherLane(from, nonce);
             case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
             case FenceMessage.Countdown countdown when from.role() == Role.REGISTRY -> airtime.onCountdown(countdown);
             case FenceMessage.Vote vote when from.role() == Role.BRIDGE -> lease.onVote(from, vote);

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Electorate;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.ToLongFunction;
 
 /**
  * A broker's permission to forward. It comes from the registry or from a majority of the lane's {@link Electorate}, runs
@@ -29,6 +29,7 @@ final class Lease {
 
     private final Env env;
     private final Mesh mesh;
+    private final Node self;
     private final Lane lane;
     private final Grantor registry = new Grantor();
     private final Map<String, Grantor> byVoter = new HashMap<>();
@@ -50,10 +51,11 @@ final class Lease {
         }
     }
 
-    Lease(Env env, Mesh mesh, Lane lane) {
+    Lease(Env env, Mesh mesh, Node self) {
         this.env = env;
         this.mesh = mesh;
-        this.lane = lane;
+        this.self = self;
+        lane = self.lane();
     }
 
     boolean isHeld(long nowNs) {
@@ -78,16 +80,61 @@ final class Lease {
 
     /**
      * Tells a voter that has restarted how far it must catch up: under a lease, this catalog has every fence that the lane's
-     * voters had blocked before it. Not under a lone voter's, whom the barrier may have passed over.
+     * voters had blocked before it. Where there can be no lease without that voter, it asks the other lane's brokers.
      */
     void vouch(Link bridge, long nonce) {
-        if (isHeld(env.nowNs()) && Electorate.of(mesh.catalog(), lane).size() > 1) {
-            bridge.send(new FenceMessage.LeaseGrant(nonce, mesh.catalog().version()).write(out));
+        if (canVouch()) {
+            bridge.send(version(nonce));
+        } else if (hasAVoteToGoOn()) {
+            new FenceMessage.LeaseRequest(nonce).write(out);
+            mesh.links(Role.BROKER).forEach(broker -> broker.send(out));
         }
     }
 
+    /** The barrier does not wait for a lane whose slots are vacant, so a spare says nothing. */
+    void vouchToOtherLane(Link broker, long nonce) {
+        if (canVouch()
+                && mesh.catalog().slots().stream()
+                        .anyMatch(slot -> slot.broker().equals(self.name()))) {
+            broker.send(version(nonce));
+        }
+    }
+
+    /** The barrier waits for all of this lane's voters, or for the other lane too. So one of the two words has each fence. */
+    void onOtherLanesWord(Link broker, FenceMessage.LeaseGrant word) {
+        Node other = mesh.catalog().node(broker.node());
+        if (other != null
+                && other.lane() != lane
+                && word.version() <= mesh.catalog().version()
+                && hasAVoteToGoOn()) {
+            version(word.nonce());
+            mesh.links(Role.BRIDGE).forEach(bridge -> bridge.send(out)); // only the one that asked knows the nonce
+        }
+    }
+
+    /** Not under a lone voter's lease, whom the barrier may have passed over. */
+    private boolean canVouch() {
+        return isHeld(env.nowNs()) && Electorate.of(mesh.catalog(), lane).size() > 1;
+    }
+
+    private boolean hasAVoteToGoOn() {
+        List<String> voters = Electorate.of(mesh.catalog(), lane);
+        return Electorate.leansOnOtherLane(voters)
+                && voters.stream().anyMatch(voter -> env.nowNs() < voteUntilNs(voter));
+    }
+
+    private long voteUntilNs(String voter) {
+        return byVoter.containsKey(voter)
+                ? byVoter.get(voter).untilNs(mesh.catalog().version())
+                : 0;
+    }
+
+    private Writer version(long nonce) {
+        return new FenceMessage.LeaseGrant(nonce, mesh.catalog().version()).write(out);
+    }
+
     private void take(Link from, String voter, FenceMessage.LeaseGrant grant) {
-        if (grant.nonce() > env.nowNs() || from.role() == Role.BROKER) {
+        if (grant.nonce() > env.nowNs()) {
             env.counters().dropped("bad_lease").increment();
             return;
         }
@@ -119,11 +166,9 @@ final class Lease {
     private void reckon() {
         reckonedVersion = mesh.catalog().version();
         List<String> voters = Electorate.of(mesh.catalog(), lane);
-        ToLongFunction<String> vote =
-                voter -> byVoter.containsKey(voter) ? byVoter.get(voter).untilNs(reckonedVersion) : 0;
-        long[] votes = voters.stream().mapToLong(vote).sorted().toArray();
+        long[] votes = voters.stream().mapToLong(this::voteUntilNs).sorted().toArray();
         long byMajority = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];
-        long byCells = Electorate.isSeconded(voters) ? Electorate.granted(voters, vote) : byMajority;
+        long byCells = Electorate.isSeconded(voters) ? Electorate.granted(voters, this::voteUntilNs) : byMajority;
         long byRegistry = registry.untilNs(reckonedVersion);
         // A lone voter may have missed a fence that passed on this broker's word before it restarted.
         untilNs = voters.size() == 1 && byRegistry == 0 ? 0 : Math.max(byCells, byRegistry);

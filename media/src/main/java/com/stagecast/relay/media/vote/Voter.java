@@ -22,7 +22,7 @@ import java.util.Map;
  * every broker that it votes for afterwards.
  *
  * <p>A restart forgets what was confirmed. So there is no vote until this copy is as far as the registry has said since this
- * start, or as a broker that has a lease without it.
+ * start, or as a broker vouches, by its own lease or the other lane's.
  */
 final class Voter {
     /** By then the registry counts no report of the last run, and every lease that was asked for while it did is over. */

@@ -129,14 +129,14 @@ class VotersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {1, 2, 3})
     void carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown(int cells) {
         Stage stage = new Stage(Scale.of(cells, 3, 100), 1, RoomInfo.Handoff.BARRIER);
         stage.killRegistry();
 
         stage.cluster.layout().nodes().stream()
                 .map(node -> node.name())
-                .filter(name -> name.matches(cells == 1 ? ".*(broker|voice).*" : ".*(broker|bridge).*"))
+                .filter(name -> name.matches(cells == 1 ? ".*(broker|bridge|voice).*" : ".*(broker|bridge).*"))
                 .forEach(name -> {
                     stage.restart(name);
                     stage.world.runFor(5 * SECOND);
@@ -170,7 +170,6 @@ class VotersTest {
     }
 
     @Test
-    @KnownIssue("the lane of the restarted bridge")
     void carriesOnInTwoCellsWhenABridgeRestartsWithTheRegistryDown() {
         Stage stage = new Stage(2, 1);
         stage.killRegistry();
@@ -184,7 +183,6 @@ class VotersTest {
     }
 
     @Test
-    @KnownIssue("the lane whose seconds restarted")
     void carriesOnInOneCellWhenBothSecondsRestartTogetherWithTheRegistryDown() {
         Stage stage = oneCell(3);
         List<String> seconds = stage.catalog().cell("cell-1").seconds(Lane.A);
@@ -196,6 +194,59 @@ class VotersTest {
         assertThat(stage.admittedInASecond("broker-a1"))
                 .as("the lane whose seconds restarted")
                 .isPositive();
+    }
+
+    @Test
+    @KnownIssue("either lane")
+    void carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown() {
+        Stage stage = new Stage(2, 1);
+        stage.killRegistry();
+
+        List.of("cell-1-bridge-a1", "cell-1-bridge-b1").forEach(stage::restart);
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1") + stage.admittedInASecond("broker-b1"))
+                .as("either lane")
+                .isPositive();
+    }
+
+    @Test
+    void letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease() {
+        Stage stage = new Stage(2, 1);
+        stage.isolate("cell-2", "broker-a1", "broker-b1", "ann");
+        stage.cluster.ok(new Write.RevokeFloor(ROOM));
+
+        stage.isolate("cell-2", "broker-a1", "broker-b1", "ann", "cell-1-bridge-a1");
+        stage.restart("cell-1-bridge-a1");
+        stage.world.runFor(8 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+        assertThat(stage.cluster.node("broker-a1").counter("dropped_total:no_lease"))
+                .isPositive();
+    }
+
+    /** That bridge may restart, and catch up from those who lack the fence. */
+    @Test
+    void replacesNoBrokerOnTheWordOfOneBridgeOfFour() {
+        Stage stage = new Stage(2, 1);
+        String[] behind = {"cell-2", "cell-1-bridge-b1", "broker-a1", "broker-b1", "ann"};
+        stage.harm(Harm.between("broker-a1", "registry"));
+        stage.world.runUntil(() -> stage.slot(Lane.A).broker().isEmpty(), 3 * SECOND);
+        stage.isolate(behind);
+        stage.world.runFor(4 * SECOND);
+
+        assertThat(stage.slot(Lane.A).deposed()).isEqualTo("broker-a1");
+    }
+
+    @Test
+    void handsOffInOneCellThatHasLostALaneAndThenASecondOfTheOther() {
+        Stage stage = oneCell(3);
+        List.of("broker-b1", "broker-b2", "cell-1-bridge-b1", "cell-1-voice-2").forEach(stage::kill);
+        stage.world.runFor(8 * SECOND);
+        stage.kill("cell-1-voice-3");
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
     }
 
     @Test
