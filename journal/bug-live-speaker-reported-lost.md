@@ -9,6 +9,9 @@ And a speaker without the floor was due again by the pace of whichever broker ha
 
 **Fix.** A speaker is lost only when every broker that may be carrying the room has called without them. One who waits for the floor is due by the later of the two brokers' times.
 
+A later test starved both brokers of CPU, and 50 waiting speakers were reported lost. A broker called the roll on waking, before it had read their pings, and named only those heard in the last 300 ms.
+It now names all whom it has heard since its last call, so a quiet speaker is missed up to 200 ms later.
+
 **Cost.** While a lost broker still holds its slot, a holder whom the other does not have is `unknown`, and `speaker_lost` waits for the slot's barrier: about 2 s, or 7 s with no spare.
 
-**Tests.** `OnAirTest.takesNoOneBrokersWordWhileTheOtherIsUnheard` and `RollsTest`.
+**Tests.** `OnAirTest.takesNoOneBrokersWordWhileTheOtherIsUnheard`, `reportsNobodyLostWhileTheBrokersAreShortOfCpu` and `RollsTest`.

@@ -19,7 +19,7 @@ proof of death would let a host that is only cut off play a fenced speaker.
 audio or the hand-off must wait for the other, and we keep the audio.
 
 **Cost.** A new log command and a longer catalog entry for the cell, which older builds cannot read. With the registry down, a lane needs one of its seconds as well as its bridge, so it
-falls silent if both die or restart together then, which it did not before (`carriesOnInOneCellWhenBothSecondsRestartTogetherWithTheRegistryDown`).
+falls silent while both are dead then, which it did not before.
 With the bridge and a second both down, hand-offs wait, where the broker's word used to do. Not measured on real servers.
 
 **Tests.** `VotersTest.handsOffInOneCellThatHasLostAHostWithALanesBrokerAndBridge`, `endsTheLeaseOfSuchAHostWhenItIsOnlyCutOff`, and

@@ -14,18 +14,23 @@ That alone is unsafe, as Spin shows with `REPORT_LASTS`. A voter reports a fence
 those then reports it too, and the registry counts two where there is one. So reports carry their age, bounded hop by hop as a frame's is, and
 count together only within 2 s. A voter takes a broker's word only 3 s after its start, when those reports and the leases of that time are over.
 
-**Still open.** With two cells a lease needs both, and either may be the only one that had a fence, so nobody but the registry can vouch
-for it. The same holds for the only cell's bridge, and for its broker if it has no seconds. It would take a disk, and a way to tell an old disk from a current one.
+With two cells a lease needs both, and either may be the only one that had a fence. The same holds for the only cell's bridge, and for its two seconds together. So there the other lane is the witness.
+A lane counts as blocked when all of its voters report, or when both lanes have enough at one time. A voter that starts then finds each fence with any other voter of its lane, or with a leased broker of the other.
+A hand-off waits for both lanes anyway. A lane whose slots are vacant is not waited for, and its spares vouch for nobody; without that, losing a host and then one voice server would freeze the floor.
+`tools/model/rejoin.pml` checks this, though not across a change of voters.
 
-**Witnesses in place of a disk** were worked out on paper, and not built. Each trades this loss of one lane, in a double fault, for something no better.
+**Still open.** If a bridge of each lane restarts before the first has caught up, neither lane has a lease to vouch by. Those two may be all who had a fence, since two cells must hand off with one of them gone.
+A bridge that votes alone has no witness either. It would take a disk, and a way to tell an old disk from a current one.
+
+**Other witnesses** were worked out on paper, and not built. Neither is any better.
 
 | A voter that starts catches up with | Safe only if | So instead |
 |---|---|---|
 | All of its cell's room servers, which carried its reports | It knows of every room server that it ever reported through | One that was added behind a cut could carry a report that the others cannot vouch for: a fenced frame |
-| A broker of the other lane that has a lease | Every fence waits for both lanes' voters at once | With one lane's bridges away, the other lane's broker could not be replaced: a silent room |
 | For a second, the other lane's bridge | The seconds' reports count only beside that bridge's | Losing both voting bridges would freeze the floor, with the registry up |
 
-**Cost.** A report that takes over 2 s to be read passes no barrier.
+**Cost.** A report that takes over 2 s to be read passes no barrier. With one or two cells, a lane that lacks a voter cannot replace its broker while the other lane's voters are away too, which takes three lasting faults.
+Of 240 simulated clusters that lost two to four nodes for good, the same 157 could hand off before and after. Four, which had each lost four nodes and could not hand off, are now silent as well.
 
-**Tests.** `VotersTest.carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown`, `countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence`, and for
-what is open `carriesOnInTwoCellsWhenABridgeRestartsWithTheRegistryDown`.
+**Tests.** `VotersTest.carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown`, `countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence`, `letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease`, `replacesNoBrokerOnTheWordOfOneBridgeOfFour`, and for
+what is open `carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown`.

@@ -19,6 +19,7 @@ final class CensusTaker {
     private final Mesh mesh;
     private final Speakers speakers;
     private final Set<String> nodes = new LinkedHashSet<>();
+    private long calledNs;
 
     CensusTaker(Mesh mesh, Speakers speakers) {
         this.mesh = mesh;
@@ -61,7 +62,7 @@ final class CensusTaker {
             boolean attended = microphone.isAttended(nowNs);
             microphone.spokeNs = spoke ? nowNs : microphone.spokeNs;
             microphone.rollsToWait--;
-            if (!spoke && !attended) {
+            if (!spoke && !attended && !microphone.wasAttendedSince(calledNs)) {
                 microphone.rollsToWait = 0;
                 return;
             }
@@ -75,5 +76,6 @@ final class CensusTaker {
             }
         });
         roll.finish();
+        calledNs = nowNs;
     }
 }

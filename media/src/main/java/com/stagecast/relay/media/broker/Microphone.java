@@ -157,6 +157,11 @@ final class Microphone {
         return connections.stream().anyMatch(each -> isLiveAndHeard(each, nowNs) && !each.idle);
     }
 
+    /** A broker that is short of CPU may call the roll before it has read the latest pings. */
+    boolean wasAttendedSince(long sinceNs) {
+        return connections.stream().anyMatch(each -> isLive(each) && !each.idle && each.heardNs > sinceNs);
+    }
+
     private boolean isLiveAndHeard(Connection connection, long nowNs) {
         long deadAfterNs = DEAD_AFTER_NS + (connection.rests ? SpeakMessage.Ping.REST_NS : 0);
         return isLive(connection) && nowNs - connection.heardNs < deadAfterNs;

@@ -10,6 +10,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,20 @@ class BrokerReplacementTest {
         assertThat(stage.played.getLast().frame().brokerEpoch())
                 .isEqualTo(stage.slot(Lane.A).epoch());
         assertLostNoFrame();
+    }
+
+    @Test
+    @KnownIssue("the gap in a move")
+    void staysUnder500MsWhenTheOtherLanesBridgeIsLostInAPlannedMove() {
+        stage.harm((from, to, _) -> from.equals("broker-b2") || to.equals("broker-b2") ? 40 * MS : 0);
+        stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-b1", 60_000));
+        assertThat(stage.world.runUntil(() -> stage.slot(Lane.B).broker().isEmpty(), 5 * SECOND))
+                .isTrue();
+
+        stage.kill("cell-1-bridge-a1");
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1")).as("the gap in a move").isLessThan(500 * MS);
     }
 
     @Test

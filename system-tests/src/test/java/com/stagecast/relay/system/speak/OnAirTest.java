@@ -2,6 +2,7 @@ package com.stagecast.relay.system.speak;
 
 import static com.stagecast.relay.control.ops.Event.Type.SPEAKER_CONNECTED;
 import static com.stagecast.relay.control.ops.Event.Type.SPEAKER_LOST;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.speak.Stage.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -167,6 +168,32 @@ class OnAirTest {
         stage.run(5 * SECOND);
         assertThat(speakers().air()).isEqualTo(Read.Air.ON_AIR);
         assertThat(told()).containsExactly("ann SPEAKER_CONNECTED");
+    }
+
+    /** Each wakes with a roll call due, and reads the pings of the last half second only after it. */
+    @Test
+    void reportsNobodyLostWhileTheBrokersAreShortOfCpu() {
+        Address guest = stage
+                .new Caster(stage.cluster.token("guest", ROOM, Claims.Access.SPEAKER), SpeakerOptions.DEFAULT)
+                .device.address();
+        stage.run(2 * SECOND);
+        List<SimProcess> brokers = stage.cluster.nodes(Role.BROKER).stream()
+                .map(node -> node.process())
+                .toList();
+
+        for (int i = 0; i < 10; i++) {
+            long readAtNs = stage.cluster.world().nowNs() + 510 * MS;
+            stage.delayNs = (from, _) -> from.equals(guest)
+                    ? Math.max(MS, readAtNs - stage.cluster.world().nowNs())
+                    : MS;
+            brokers.forEach(SimProcess::pause);
+            stage.run(500 * MS);
+            brokers.forEach(SimProcess::resume);
+            stage.run(20 * MS);
+        }
+        stage.run(2 * SECOND);
+
+        assertThat(told()).containsExactly("guest SPEAKER_CONNECTED");
     }
 
     @Test
