@@ -7,9 +7,10 @@
 **Cause.** A folder named only its group, which is `registry` everywhere, so the terms of unrelated histories were compared.
 
 **Fix.** A member stamps its folder with its cluster's public key, and its node stops on a stamp that is not its own. Nothing is moved.
+At first a restore still left its order in such a folder, which the operator then moved away with it. `restore` and `recover` now refuse it too.
 
 **Rejected.** Setting the folder aside and refilling it. With the wrong keys on every host, that would empty the whole group.
 
 **Cost.** One more file. A disk from before the last but one change of the cluster key needs its stamp deleted. A folder that only older builds have opened has none, and is taken.
 
-**Test.** `LostDiskTest.aMemberStopsOnTheDiskOfAnotherCluster`.
+**Tests.** `LostDiskTest.aMemberStopsOnTheDiskOfAnotherCluster`, `RecordsCommandTest.leavesNoOrderInAFolderThatTheNodeWouldRefuse`.

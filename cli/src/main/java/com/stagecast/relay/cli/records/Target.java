@@ -8,6 +8,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.GroupAdmin;
 import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.install.InstallFiles;
 import java.io.IOException;
@@ -76,6 +77,9 @@ final class Target {
         }
         Path records = dir.records(node, group().role());
         try {
+            try (DataDirectory directory = DataDirectory.open(records, group())) {
+                directory.claimFor(keys()); // or the node would refuse the folder, with the order in it
+            }
             change.make(records);
         } finally {
             if (Files.exists(records)) {

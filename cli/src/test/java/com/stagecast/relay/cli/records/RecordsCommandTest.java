@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.store.Stamp;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
@@ -20,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,18 @@ class RecordsCommandTest {
         Files.createDirectories(dir.data("core"));
         assertThat(run("records", "restore", "--node", "core", "--empty").status())
                 .isZero();
+    }
+
+    @Test
+    void leavesNoOrderInAFolderThatTheNodeWouldRefuse() throws Exception {
+        Path records = Files.createDirectories(dir.records("core", Role.REGISTRY));
+        new Stamp(SigningKey.generate(new Random(1)).publicKey(), 0).write(records.resolve("cluster"));
+
+        Ended restore = run("records", "restore", "--node", "core", "--empty");
+
+        assertThat(restore.status()).isNotZero();
+        assertThat(restore.output()).contains("another cluster");
+        assertThat(records.resolve("order")).doesNotExist();
     }
 
     @Test

@@ -88,7 +88,7 @@ public final class DataDirectory implements AutoCloseable {
         if (Stamp.read(file).filter(stamp -> !keys.isOwn(stamp.clusterKey())).isPresent()) {
             throw new UnusableDataException(
                     root + " was written by another cluster, or by this one under a key that it no longer has."
-                            + " Move it away, and start the node again. If these are the records that you want, delete "
+                            + " Move it away, and try again. If these are the records that you want, delete "
                             + file + " instead");
         }
         new Stamp(keys.used().clusterKey(), 0).write(file);
