@@ -12,4 +12,13 @@ A throw while a role acts on a change of the catalog ends the node too, as one i
 
 **Cost.** None measured. A bug in that path now restarts every node that it is reached in. A role that throws anywhere else still carries on, perhaps half updated: clients reach that code, so ending it would let one datagram stop every node.
 
+**Why that stays.** The state of a role cannot be rolled back, so there are only three answers to a throw, and each was weighed by reading, not by a trial:
+
+- Ending the node. Two throws that a client could reach were found on real processes, [by a padded token](bug-padded-token-leaks-sockets.md) and [by a frame of no duration](bug-frame-of-no-duration.md).
+  A frame goes to every voice server that carries its room, so the second would have ended them all at once, and again at each restart.
+- Building the role afresh in the same process. That drops its sessions and leases as a restart does, so it has the same fault.
+- Ending it only for a throw in a tick. Frames are held and sent in ticks, so a client's input reaches those too.
+
+What a half-update could make unsafe, a record or a fence of the catalog, ends the node already. No input is known that throws, and `loop_errors_total` alerts on the first.
+
 **Test.** `MachineLoopTest`, `RunningNodeTest.failsWhenTheThreadOfARoleEnds` and `.failsWhenARoleHasActedOnOnlyHalfOfAChangeOfTheCatalog`, `HostileSpeakerTest.aBugThatOneFrameReachesCostsTheRestOfItsDatagramNothing`. `HalfUpdatedRoleTest` shows what is left, and is expected to fail.

@@ -10,9 +10,11 @@
 
 Not chosen: sending each lane through two doors. That needs no knowledge of hosts, but doubles the upload of the speakers with the worst networks, and a broker would see every datagram replayed.
 
-**Left.** A host is known by its IP address. Doors behind a load balancer, or known only to a proxy, are parted by door alone, as before. The script that found the bug gave every node one
-address, which no client can tell apart; it was run again with an address for each host.
+That knew a host by the IP address that the client dialled. Behind a load balancer, a proxy or a second address, both lanes could still cross one host. Now a tunnel asks which node carries it, and is judged by the address that this node advertises.
+While two tunnels meet, a gateway that has led to another address is tried again each second, and the new tunnel is kept only if it is safer.
 
-**Cost.** A few more connections after a door's restart, and one attempt a second while the only safer door is down.
+**Left.** Nothing parts the lanes if every door that the speaker can reach is on one host, as behind a load balancer that always picks the same one for it.
 
-**Test.** `FallbackTest.noHostIsOnBothLanesPaths` and `.aLaneLeavesTheOthersHost…`.
+**Cost.** A few more connections after a door's restart, and one attempt a second while no safer door can be had.
+
+**Test.** `FallbackTest.noHostIsOnBothLanesPaths`, `.norIsOne…` and `.aLaneLeavesTheOthersHost…`.

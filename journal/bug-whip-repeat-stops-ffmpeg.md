@@ -13,6 +13,9 @@ That left a round trip of over 250 ms, and the loss of ffmpeg's own last flight,
 Now only the node's last flight waits: for the time that its hello took, and 400 ms. The node knows the keys once it has written that flight (RFC 7918), so the first packet that opens under them secures the connection, and ends the repeats.
 With real ffmpeg behind a relay, at round trips of 0 to 600 ms and with each flight lost in turn, all ten cases were heard whole. 0.2.0 was silent in six of ten.
 
+**Left.** A later test lost all that ffmpeg sent for 1.2 s from its last flight. The node repeated its own, and ffmpeg hung. To the node that looks just like the loss of its own flight, which only a repeat mends.
+A longer wait only moves the limit. The cure is in ffmpeg.
+
 **Cost.** If the node's last flight is lost, it is repeated after 750 ms, where it was after 250.
 
-**Test.** `DtlsSessionTest`.
+**Test.** `DtlsSessionTest`. Its `norDoesOne…` shows what is left, and is expected to fail.

@@ -25,6 +25,7 @@ public final class Source implements Session, SpeakerEvents {
     private final Owner owner;
     private final SpeakerMachine speaker;
     private final List<Runnable> cleanups = new ArrayList<>();
+    private final boolean plainRtp;
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private boolean hasLane;
@@ -49,6 +50,7 @@ public final class Source implements Session, SpeakerEvents {
         this.env = port.env();
         this.owner = owner;
         this.ready = ready;
+        plainRtp = options.source() != 0;
         speaker = new SpeakerMachine(env, relay, credential.token(), options, this);
         speaker.resume(credential.pass());
         port.start().accept(speaker);
@@ -169,6 +171,11 @@ public final class Source implements Session, SpeakerEvents {
 
     boolean isOnAir() {
         return onAir;
+    }
+
+    /** Its encoder would not learn of its end, and so would never come back. */
+    boolean isPlainRtp() {
+        return plainRtp;
     }
 
     boolean isSameSpeaker(Source other) {

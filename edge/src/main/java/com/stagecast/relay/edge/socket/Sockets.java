@@ -54,7 +54,8 @@ public final class Sockets {
                 "/v1/tunnel/{to}",
                 request -> new Tunnel(
                         this,
-                        CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post)));
+                        CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post),
+                        request.query("where") == null ? "" : "@" + self.address()));
     }
 
     private BrowserSocket showingAToken(Doorman doorman, Request request, BrowserSocket.Opener opener) {

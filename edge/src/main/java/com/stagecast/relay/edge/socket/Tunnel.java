@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // a datagram may be lost, and nothing follows a close
 final class Tunnel extends SocketHandler {
     private final CompletionStage<Destination> destination;
+    private final String greeting;
     private final SessionWatch watch = new SessionWatch();
     private @Nullable Channel udp;
 
@@ -38,8 +39,9 @@ final class Tunnel extends SocketHandler {
         record Unknown() implements Destination {}
     }
 
-    Tunnel(Sockets sockets, CompletionStage<Destination> destination) {
+    Tunnel(Sockets sockets, CompletionStage<Destination> destination, String greeting) {
         super(sockets);
+        this.greeting = greeting;
         this.destination = destination;
     }
 
@@ -71,7 +73,7 @@ final class Tunnel extends SocketHandler {
         }
     }
 
-    /** An empty text tells the client that the tunnel is open. */
+    /** The greeting tells the client that the tunnel is open. */
     private void connect(Channel client, Address address) {
         ChannelFuture opening = new Bootstrap()
                 .group(client.eventLoop())
@@ -82,7 +84,7 @@ final class Tunnel extends SocketHandler {
         opening.addListener(opened -> {
             if (opened.isSuccess()) {
                 udp = opening.channel();
-                client.writeAndFlush(new TextWebSocketFrame(""));
+                client.writeAndFlush(new TextWebSocketFrame(greeting));
             } else {
                 counters.dropped("tunnel_no_socket").increment();
                 client.close();

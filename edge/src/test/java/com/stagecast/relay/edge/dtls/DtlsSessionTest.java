@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.dtls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -104,6 +105,26 @@ class DtlsSessionTest {
 
         assertThat(sentNs.getLast() - startedNs).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(400));
         client.session.close(false);
+    }
+
+    /** The server has finished, and all that it sends from then on is lost. */
+    @Test
+    @Timeout(60)
+    @KnownIssue("what follows the server's handshake")
+    void norDoesOneWhoseServersFirstPacketsAreLostToo() throws InterruptedException {
+        server.losesLastFlight = true;
+        start();
+        while (!server.secured) {
+            machine.take().run();
+        }
+
+        int sent = client.sent.size();
+        for (Runnable task; client.sent.size() == sent && (task = machine.poll(20, TimeUnit.SECONDS)) != null; ) {
+            task.run();
+        }
+        client.session.close(false);
+
+        assertThat(client.sent.size() - sent).as("what follows the server's handshake").isZero();
     }
 
     private void start() {

@@ -7,7 +7,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +44,10 @@ final class Fallback {
     private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
     private final BlockingQueue<Arrival> arrivals = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
     private final AtomicLong overflowed = new AtomicLong();
+
+    /** Gateways that have led to a node with another address. Only trying shows to which they lead next. */
+    private final Set<Address> fronts = new HashSet<>();
+
     private byte @Nullable [] question;
     private long unansweredSinceNs = Long.MAX_VALUE;
     private long tryUdpAtNs;
@@ -67,6 +74,12 @@ final class Fallback {
             this.tunnel = tunnel;
             openedNs = nowNs;
             heardNs = nowNs;
+        }
+
+        /** Through the node that carries it, by whatever address that was reached. */
+        Way way() {
+            Address door = tunnel.door();
+            return new Way(to, door == null ? gateway : door);
         }
     }
 
@@ -145,7 +158,9 @@ final class Fallback {
      */
     private void spread(long nowNs) {
         if (move != null && move.tunnel.isOpenAtItsGateway()) {
-            Route old = routes.put(move.to, move);
+            noteFront(move);
+            boolean isSafer = Way.saferThan(ways(), List.of(move.way().gateway())).contains(move.way());
+            Route old = isSafer ? routes.put(move.to, move) : move;
             if (old != null) {
                 old.tunnel.closeWhenSent();
             }
@@ -161,18 +176,38 @@ final class Fallback {
     }
 
     private void startMove(long nowNs) {
-        List<Way> present = new ArrayList<>();
-        for (Route route : routes.values()) {
-            if (route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway)) {
-                present.add(new Way(route.to, route.gateway));
-            }
-        }
-        present.sort(Comparator.comparing(way -> way.to().toString())); // the routes' order changes with each use
+        List<Way> present = ways();
         Map<Address, String> urls = gateways.inUse();
+        routes.values().forEach(this::noteFront);
+        fronts.retainAll(urls.keySet());
         List<Way> safer = Way.saferThan(present, urls.keySet());
+        safer.removeIf(way -> fronts.contains(way.gateway()));
+        if (Way.meet(present) && !fronts.isEmpty()) {
+            present.forEach(way -> fronts.forEach(front -> safer.add(new Way(way.to(), front))));
+            Collections.shuffle(safer); // or its turns could keep step with a load balancer's
+        }
         if (!safer.isEmpty()) {
             Way next = safer.get(moveTurn++ % safer.size()); // in turn, so that a dead gateway is passed over
             move = open(next.to(), next.gateway(), urls, nowNs);
+        }
+    }
+
+    /** Those of the open tunnels that lead on from their doors. */
+    private List<Way> ways() {
+        List<Way> ways = new ArrayList<>();
+        for (Route route : routes.values()) {
+            Way way = route.way();
+            if (route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway) && !route.to.equals(way.gateway())) {
+                ways.add(way);
+            }
+        }
+        ways.sort(Comparator.comparing(way -> way.to().toString())); // the routes' order changes with each use
+        return ways;
+    }
+
+    private void noteFront(Route route) {
+        if (route.tunnel.isOpenAtItsGateway() && !route.way().gateway().equals(route.gateway)) {
+            fronts.add(route.gateway);
         }
     }
 
@@ -208,7 +243,7 @@ final class Fallback {
         Tunnel tunnel = new Tunnel(
                 gateways.socketOf(gateway),
                 Objects.requireNonNull(urls.get(gateway)),
-                "/v1/tunnel/" + target,
+                "/v1/tunnel/" + target + "?where",
                 bytes -> onArrival(to, bytes));
         return new Route(to, gateway, tunnel, nowNs);
     }

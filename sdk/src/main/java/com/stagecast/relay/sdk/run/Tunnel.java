@@ -3,7 +3,11 @@ package com.stagecast.relay.sdk.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import com.stagecast.relay.protocol.env.Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.net.URI;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -17,6 +21,7 @@ final class Tunnel {
     private static final int QUEUED_DATAGRAMS = 16;
 
     private static final byte[] END = {};
+    private static final Pattern OWN_ADDRESS = Pattern.compile("@([0-9.]+|\\[[0-9a-f:]+\\]):([0-9]{1,5})");
 
     private final BlockingQueue<byte[]> outgoing = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
     private final String path;
@@ -26,6 +31,7 @@ final class Tunnel {
     private volatile @Nullable IOException distrust;
     private volatile boolean open;
     private volatile @Nullable String movedTo;
+    private volatile @Nullable Address door;
     private volatile boolean closed;
 
     /** A gateway's URL gives the name that its certificate must have, which other gateways may share. Without an address, that name is looked up. */
@@ -59,6 +65,12 @@ final class Tunnel {
     @Nullable
     String movedTo() {
         return movedTo;
+    }
+
+    /** The address that the node which carries it advertises, if that node has said. A gateway may be only a way to it. */
+    @Nullable
+    Address door() {
+        return door;
     }
 
     boolean isClosed() {
@@ -105,12 +117,17 @@ final class Tunnel {
         }
     }
 
-    /** A gateway's first message is empty if it carries the tunnel, and otherwise names the node that will. */
+    /** A gateway's first message is empty or its own address if it carries the tunnel, and otherwise names the node that will. */
     private WebSocket open(@Nullable InetSocketAddress gateway, String url, boolean mayMove) throws IOException {
         URI uri = URI.create(url + path);
         WebSocket connection = new WebSocket(dialler.dial(uri, gateway), uri);
         String elsewhere = new String(connection.receive().bytes(), UTF_8);
-        if (elsewhere.isEmpty()) {
+        Matcher own = OWN_ADDRESS.matcher(elsewhere);
+        if (own.matches()) {
+            door = Address.of(
+                    new InetSocketAddress(InetAddress.getByName(own.group(1)), Integer.parseInt(own.group(2))));
+        }
+        if (elsewhere.isEmpty() || own.matches()) {
             return connection;
         }
         if (!mayMove) {

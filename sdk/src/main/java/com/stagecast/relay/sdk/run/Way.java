@@ -20,7 +20,7 @@ record Way(Address to, Address gateway) {
      */
     static List<Way> saferThan(List<Way> present, Collection<Address> gateways) {
         List<Way> safer = new ArrayList<>();
-        if (present.stream().noneMatch(way -> way.sharesGateway(present) || way.host(present) == Host.ON_ANOTHER_WAY)) {
+        if (!meet(present)) {
             return safer;
         }
         for (Way way : present) {
@@ -32,6 +32,11 @@ record Way(Address to, Address gateway) {
             }
         }
         return safer;
+    }
+
+    /** Whether any two have something in common. */
+    static boolean meet(List<Way> ways) {
+        return ways.stream().anyMatch(way -> way.sharesGateway(ways) || way.host(ways) == Host.ON_ANOTHER_WAY);
     }
 
     private int risk(List<Way> all) {

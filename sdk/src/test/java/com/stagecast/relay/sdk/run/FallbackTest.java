@@ -10,7 +10,6 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +39,12 @@ class FallbackTest {
         final String url;
         final List<String> tunnels = new CopyOnWriteArrayList<>();
         volatile boolean up;
+
+        /** The nodes behind it, which take its connections in turn, by the addresses that they advertise. */
+        volatile List<Address> nodes = List.of();
+
+        final List<String> ways = new CopyOnWriteArrayList<>();
+        private final AtomicInteger turn = new AtomicInteger();
 
         Door(boolean up) throws IOException {
             this(1, up);
@@ -65,18 +71,24 @@ class FallbackTest {
 
         private void carry(Socket client) throws IOException {
             String request = WebSocket.readHead(client.getInputStream());
-            String to = request.replaceAll("(?s).*/tunnel/(\\S+).*", "$1");
+            String to = request.replaceAll("(?s).*/tunnel/([^ ?]+).*", "$1");
             String key = request.replaceAll("(?s).*Key: (\\S+).*", "$1");
             String head = "HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: " + WebSocket.acceptanceOf(key) + "\r\n\r\n";
             client.getOutputStream().write(head.getBytes(ISO_8859_1));
-            client.getOutputStream().write(new byte[] {(byte) 0x81, 0});
+            String node = nodes.isEmpty() || !request.contains("?where ")
+                    ? ""
+                    : "@" + nodes.get(turn.getAndIncrement() % nodes.size());
+            client.getOutputStream().write(new byte[] {(byte) 0x81, (byte) node.length()});
+            client.getOutputStream().write(node.getBytes(ISO_8859_1));
             tunnels.add(to);
+            ways.add(to + node);
             try {
                 while (client.getInputStream().read(new byte[100]) > 0) {
                     client.getOutputStream().write(new byte[] {(byte) 0x82, 1, Datagram.SEALED});
                 }
             } finally {
                 tunnels.remove(to);
+                ways.remove(to + node);
             }
         }
 
@@ -133,18 +145,31 @@ class FallbackTest {
     }
 
     @Test
-    @KnownIssue("lane A crosses the host of broker B")
     void norIsOneWhoseDoorIsKnownByAnotherAddress() throws Exception {
         brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
         try (Door besideB = new Door(12, true);
                 Door besideA = new Door(11, true)) {
+            besideB.nodes = List.of(Address.ipv4(0x7f000002, 7));
+            besideA.nodes = List.of(Address.ipv4(0x7f000001, 7));
             Fallback fallback = new Fallback(relayAt(besideB, besideA), new Counters(), () -> {});
-            speakUntil(
-                    fallback, () -> nowNs > 5 * Timing.SECOND && besideA.tunnels.size() + besideB.tunnels.size() == 2);
-            boolean crosses = carries(besideB, 0);
-            fallback.close();
 
-            assertThat(crosses).as("lane A crosses the host of broker B").isFalse();
+            speakUntil(fallback, () -> carries(besideA, 0) && carries(besideB, 1));
+            fallback.close();
+        }
+    }
+
+    @Test
+    void norIsOneBehindALoadBalancer() throws Exception {
+        brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
+        Address besideA = Address.ipv4(0x7f000001, 7);
+        Address besideB = Address.ipv4(0x7f000002, 7);
+        try (Door balancer = new Door(11, true)) {
+            balancer.nodes = List.of(besideB, besideB, besideB, besideA, besideA);
+            Fallback fallback = new Fallback(relayAt(balancer), new Counters(), () -> {});
+            List<String> safe = List.of(brokers.get(0) + "@" + besideA, brokers.get(1) + "@" + besideB);
+
+            speakUntil(fallback, () -> balancer.ways.stream().sorted().toList().equals(safe));
+            fallback.close();
         }
     }
 

@@ -6,6 +6,7 @@ import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.server.config.ClusterFile;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -74,7 +75,7 @@ class HealthTest {
         Health health = new Health();
         health.keyCounters().get("key_serial").set(3);
         Routes routes = health.routes(ClusterFile.parse(FILE).node(node));
-        try (HttpServer server = HttpServer.start(new InetSocketAddress("127.0.0.1", 0), null, routes, new Counters());
+        try (HttpServer server = HttpServer.start(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), null, routes, new Counters());
                 HttpClient client = HttpClient.newBuilder()
                         .proxy(HttpClient.Builder.NO_PROXY)
                         .build()) {

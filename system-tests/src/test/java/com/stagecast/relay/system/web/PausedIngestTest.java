@@ -7,6 +7,13 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.sdp.Description;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -94,6 +101,45 @@ class PausedIngestTest {
         studio.run(2000);
 
         assertThat(studio.mediaTimesUs()).hasSizeGreaterThan(50).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void encodersOfOneSsrcThatEachReachOneBrokerDoNotTakeTurns() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1234);
+        studio.run(1000);
+        Studio.Encoder backup = studio.new Encoder('B', 2, 1234);
+        studio.run(1000);
+        Address brokerA = studio.broker(Lane.A).addressOf(Role.BROKER);
+        Address brokerB = studio.broker(Lane.B).addressOf(Role.BROKER);
+
+        studio.lost = (from, to) ->
+                (isOf(main.node, from) && to.equals(brokerA)) || (isOf(backup.node, from) && to.equals(brokerB));
+        studio.run(4000);
+        assertThat(studio.sourcesSince(studio.now() - 3000 * MS)).hasSize(1);
+
+        studio.lost = (_, _) -> false;
+        studio.run(2000);
+        backup.on = false;
+        studio.run(1000);
+        assertThat(studio.gapMsSince(studio.now() - 6000 * MS)).isLessThan(500);
+    }
+
+    @Test
+    void aWhipEncoderThatKeepsRestartingEvictsNoRegistration() throws Exception {
+        Studio.Encoder waiting = studio.new Encoder('A', 1, 1234, false);
+        studio.new Encoder('B', 2, 5678);
+        studio.run(1000);
+        Studio.Encoder whip = studio.new Encoder('C', 0, 9, false);
+        String token = studio.cluster.token("cy", "final", Claims.Access.SPEAKER);
+        String offer = WhepPlayer.offer(new DtlsIdentity(), 1).replace("recvonly", "sendonly");
+
+        for (int run = 0; run < 10; run++) {
+            studio.edges.on(waiting.node).publish(token, new Description(offer), whip);
+            studio.run(200);
+        }
+
+        assertThat(waiting.ended).isNull();
+        assertThat(whip.ended).isEqualTo(Reason.REPLACED);
     }
 
     /** So that the packet that comes first afterwards is now the main's and now the backup's. */
