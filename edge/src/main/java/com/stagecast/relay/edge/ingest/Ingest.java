@@ -105,7 +105,8 @@ public final class Ingest {
     private void track(Source source) {
         List<Source> own = sources.stream().filter(source::isSameSpeaker).toList();
         if (own.size() == MAX_SOURCES_EACH) {
-            Collections.min(own, Comparator.comparing(Source::isOnAir).thenComparing(Source::isPlainRtp)).end(Reason.REPLACED, 0);
+            Collections.min(own, Comparator.comparing(Source::isOnAir).thenComparing(Source::isPlainRtp))
+                    .end(Reason.REPLACED, 0);
         }
         Counter gauge = env.counters().get("ingest_speakers");
         sources.add(source);

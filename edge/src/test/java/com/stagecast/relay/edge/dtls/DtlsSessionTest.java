@@ -124,7 +124,9 @@ class DtlsSessionTest {
         }
         client.session.close(false);
 
-        assertThat(client.sent.size() - sent).as("what follows the server's handshake").isZero();
+        assertThat(client.sent.size() - sent)
+                .as("what follows the server's handshake")
+                .isZero();
     }
 
     private void start() {

@@ -10,12 +10,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -159,7 +159,8 @@ final class Fallback {
     private void spread(long nowNs) {
         if (move != null && move.tunnel.isOpenAtItsGateway()) {
             noteFront(move);
-            boolean isSafer = Way.saferThan(ways(), List.of(move.way().gateway())).contains(move.way());
+            boolean isSafer =
+                    Way.saferThan(ways(), List.of(move.way().gateway())).contains(move.way());
             Route old = isSafer ? routes.put(move.to, move) : move;
             if (old != null) {
                 old.tunnel.closeWhenSent();
@@ -197,7 +198,9 @@ final class Fallback {
         List<Way> ways = new ArrayList<>();
         for (Route route : routes.values()) {
             Way way = route.way();
-            if (route.tunnel.isOpenAtItsGateway() && !route.to.equals(route.gateway) && !route.to.equals(way.gateway())) {
+            if (route.tunnel.isOpenAtItsGateway()
+                    && !route.to.equals(route.gateway)
+                    && !route.to.equals(way.gateway())) {
                 ways.add(way);
             }
         }

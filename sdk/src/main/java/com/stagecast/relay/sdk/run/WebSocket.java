@@ -116,7 +116,8 @@ final class WebSocket {
 
     private void upgrade(URI url) throws IOException {
         String key = Base64.getEncoder().encodeToString(randomBytes(16));
-        String request = "GET " + url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery()) + " HTTP/1.1\r\nHost: " + url.getRawAuthority()
+        String request = "GET " + url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery())
+                + " HTTP/1.1\r\nHost: " + url.getRawAuthority()
                 + "\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: "
                 + key + "\r\n\r\n";
         out.write(request.getBytes(ISO_8859_1));

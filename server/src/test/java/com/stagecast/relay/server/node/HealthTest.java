@@ -75,7 +75,8 @@ class HealthTest {
         Health health = new Health();
         health.keyCounters().get("key_serial").set(3);
         Routes routes = health.routes(ClusterFile.parse(FILE).node(node));
-        try (HttpServer server = HttpServer.start(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), null, routes, new Counters());
+        try (HttpServer server = HttpServer.start(
+                        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), null, routes, new Counters());
                 HttpClient client = HttpClient.newBuilder()
                         .proxy(HttpClient.Builder.NO_PROXY)
                         .build()) {

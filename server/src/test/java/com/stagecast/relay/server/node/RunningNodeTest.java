@@ -90,6 +90,9 @@ class RunningNodeTest {
                 folder,
                 new ClusterFile(layout.nodes().stream()
                         .map(node -> new NodeConfig(node, any, List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT))
+                        .map(node -> node.name().equals("one")
+                                ? node.withMetricsAt(node.addressOf(NodeConfig.Service.METRICS))
+                                : node)
                         .toList()));
     }
 
