@@ -13,24 +13,20 @@ import java.util.function.Consumer;
 final class LaneCheck {
     private final Node self;
     private final Consumer<Throwable> refuse;
-    private boolean done;
 
     LaneCheck(Node self, Consumer<Throwable> refuse) {
         this.self = self;
         this.refuse = refuse;
     }
 
-    /** Judges only the first catalog that has caught up and has this node, so that no later change ends a node at work. */
     void look(Catalog catalog) {
-        Node known = done || !catalog.hasCaughtUp() ? null : catalog.node(self.name());
-        if (known == null) {
-            return;
-        }
-        done = true;
-        if (known.lane() != self.lane()) {
-            refuse.accept(new IllegalArgumentException("cluster.toml puts " + self.name() + " in lane "
-                    + label(self.lane()) + ", but the cluster has it in lane " + label(known.lane())
-                    + ". Undo the edit. To change its lane, run 'stagecast cluster remove-node' and then 'add-node'"));
+        Node known = catalog.hasCaughtUp() ? catalog.node(self.name()) : null;
+        if (known != null && known.lane() != self.lane()) {
+            refuse.accept(
+                    new IllegalArgumentException(
+                            self.name() + " was started in lane " + label(self.lane())
+                                    + ", but the cluster has it in lane " + label(known.lane())
+                                    + ". Start it with that lane in cluster.toml. To change its lane, run 'stagecast cluster remove-node' and then 'add-node'"));
         }
     }
 

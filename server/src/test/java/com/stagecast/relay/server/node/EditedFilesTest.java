@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
@@ -55,10 +60,36 @@ class EditedFilesTest {
                     assertThat(node.failure())
                             .succeedsWithin(Duration.ofSeconds(30))
                             .asString()
-                            .contains("cluster.toml puts " + name + " in lane a", "has it in lane b");
+                            .contains(name + " was started in lane a", "has it in lane b");
                 }
             }
             assertThat(List.of(one.failure(), two.failure())).noneMatch(failure -> failure.isDone());
+        }
+    }
+
+    @Test
+    void aRunningNodeStopsOnceTheClusterHasMovedItToTheOtherLane() throws Exception {
+        long nowMs = System.currentTimeMillis();
+        String admin = dir.minter().mint(new Claims("operator", "", Claims.Access.ADMIN, nowMs, nowMs + 600_000));
+        try (RunningNode _ = start("one");
+                RunningNode _ = start("two");
+                RunningNode _ = start("broker");
+                RunningNode bridge = start("bridge");
+                ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
+            while (!bridge.whyNotReady().isEmpty()) {
+                Thread.sleep(20);
+            }
+            Node moved = describe(Lane.A).read().node("bridge").node();
+
+            while (!(api.call(new Write.RemoveNode("bridge")) instanceof Answer.Ok)) {
+                Thread.sleep(200);
+            }
+            assertThat(api.call(new Write.PutNode(moved))).isInstanceOf(Answer.Ok.class);
+
+            assertThat(bridge.failure())
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .asString()
+                    .contains("has it in lane a");
         }
     }
 
