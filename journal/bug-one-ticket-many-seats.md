@@ -9,12 +9,30 @@
 **Fix.** If a seat has had several holders for 10 s, which is longer than any lease, the leader tells all but the last to end it (`FormerHolders`). The session is closed as if its listener had left, so a client that was there after all fails over.
 A standby that has played for 2 s, and still hears from its listener, makes a claim that ends no other session, so its listener is listed and counted.
 
-**What is left.** A ticket must open any server with no control node. So a client that shares one can still have several devices hear, by covers or by taking seats afresh every 10 s; the participant is then listed, once.
-Ending a long cover would silence a listener whose own server it does not hear, and one shared token gets the same by joining in other cells.
-
 **A new standby every 2 s** still heard unlisted. Now a standby that its listener has play, or resend, also asks the directory at once whether any server holds that seat, and claims it if none does.
 The question goes with the next heartbeat and skips the log, so a passing cover costs a look-up and no commit. A standby that starts by itself does not ask: half a cell's would, in the middle of a stampede.
 
 **Cost.** Two more entries in a batch for each long cover. Not measured.
 
-**Test.** `OneSeatTest`. `aTicketLetsOnlyOneDeviceHear` is expected to fail.
+**Test.** `OneSeatTest`.
+
+## Devices that shared a ticket
+
+They still all heard, by covers or by taking seats afresh. A ticket must open any server with no control node, and no single cover or move can be told from a second device. Only the amount can.
+
+**Fix.** Standbys tell the directory how much they have played or made up on request. Its leader adds each takeover and each second holder, and allows a participant half a stream, with a minute's grace for a whole one (`SecondStreams`).
+Beyond that the participant is *confined* for about 10 s: every server but its own ends its session and refuses its ticket, unless its own is absent (`Confinements`). Without a directory nobody is confined, so failover asks nobody.
+
+On real processes, two more devices that dialled again whenever they were cut off each got 17% of the frames after 40 s. Before, they got all.
+
+| Tried | What happened |
+|---|---|
+| A flat 400 ms for each cover, and 20 s of grace | It confined honest phones: 27 in 60 schedules of `drill fuzz --failover`, and 36 in three runs of a full network |
+| The time really played, and 20 s of grace | 2 in 200 schedules |
+| That with the frames made up, and 60 s | None in 200. The worst used 22 s of the 60 |
+
+Ending a long cover, or voiding the ticket, was not built: the device dials again, or is handed the next ticket.
+
+**What is left.** A second device hears for up to a minute, and afterwards in snatches; one that asks for under half of the audio is never stopped. Nor is any while its cell's directory is down or misses a server.
+
+**Cost.** A listener whose link needs its standby for over half of the time, for minutes, is without one for about 10 s at a time. A small message with each heartbeat while standbys play on request, and 8 bytes a seat. Not measured.

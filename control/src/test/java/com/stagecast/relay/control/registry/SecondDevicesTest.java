@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -127,7 +126,7 @@ class SecondDevicesTest implements Cells {
     @Override
     @SuppressWarnings("unchecked")
     public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-        SortedMap<String, R> replies = new TreeMap<>();
+        NavigableMap<String, R> replies = new TreeMap<>();
         questionsByCell.forEach((cell, question) -> replies.put(cell, (R) reply(cell, question)));
         silent.forEach(replies::remove);
         env.post(() -> done.accept(new Replies<>(replies, silent)));

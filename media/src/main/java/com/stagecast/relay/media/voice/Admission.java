@@ -137,7 +137,8 @@ final class Admission {
         }
         pace.share.onStandby();
         Pass pass = shown.pass();
-        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
+        boolean isClosed = seats.isFullOfStandbys() || seats.confinements.bars(pass);
+        Reason objection = isClosed ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
         objection = objection != null ? objection : seats.renewals.objection(shown);
         if (objection != null) {
             refuse(applicant, objection);

@@ -109,7 +109,7 @@ class EndingTest {
         stage.harm(MUTE_SERVERS);
         stage.world.runFor(SECOND);
         long burstUntilNs = stage.world.nowNs() + (isLostAtFirst ? 100 * MS : 0);
-        stage.harm((from, to, _) -> from.startsWith("cell-1-voice") && to.contains("bridge")
+        stage.harm((from, to, _) -> (from.startsWith("cell-1-voice") && to.contains("bridge"))
                         || (stage.world.nowNs() < burstUntilNs && from.contains("bridge") && to.contains("voice"))
                 ? Harm.LOST
                 : 0);

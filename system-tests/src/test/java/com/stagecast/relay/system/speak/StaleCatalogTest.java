@@ -106,7 +106,7 @@ class StaleCatalogTest {
             stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
             stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
             Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
-            stage.run(200 * MS + round * 25 * MS);
+            stage.run(200 * MS + 25 * MS * round);
 
             stage.lost = (_, _) -> false;
             stage.run(2 * SECOND);
