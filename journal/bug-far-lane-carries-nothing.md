@@ -7,7 +7,7 @@
 **Cause.** Round trips bound a neighbour's clock only to within the round trip, and the error counts against the frame. So each of the two
 hops is charged 220 ms, less at most 50 between regions, and the frame looks too old.
 
-**Not fixed.** Crediting the speaker's hop as a hop between regions is credited would bring this lane under the limit. It was not built: a speaker's link is the one
-most likely to be lopsided, and the credit would then have frames played late and after their successor's. No exchange of messages can tell the two cases apart.
+**Tried.** Crediting the speaker's hop with a third of its round trip brings this lane under the limit, and the test passes. But a speaker's link is the one
+most likely to be lopsided. Behind an uplink with a queue of 220 ms, a simulated listener then played 190 frames that were 420 ms old, where it plays none now. No exchange of messages can tell the two cases apart.
 
 **Test.** `KnownLaneGapsTest.aLaneWithATrueDelayOf220MsCarriesTheRoom`, which is expected to fail.

@@ -8,7 +8,11 @@
 
 **Fix.** Each pong between nodes carries the wall clock. If the two wall clocks fit the round trip, the bridge assumes no more than they say that a question took. They can only make a frame look older.
 
-**Not done.** Assuming nothing would close the hole, and silence every path whose round trips add up to 380 ms, which has a true delay of 190.
+**Tried.** Assuming nothing closes the hole, and the second test passes. But it expires every frame on a path whose round trips add up to 380 ms, which has a true delay of 190.
+A simulated phone with round trips of 20, 180 and 200 ms played 153 frames in its first 6 s, in place of 270.
+
+**No fix keeps both promises.** Take a link of 100 ms each way. Make it 200 ms one way and none the other, and shift every clock at one end by 100 ms: each node then sees the very same messages at the very same readings.
+A frame that is healthy in the first case is 100 ms older in the second, so whatever plays the one plays the other.
 
 **What is left.** It takes two faults now: a lopsided link, and wall clocks that are wrong too.
 

@@ -16,10 +16,13 @@ That memory went with a restart, and a third test found that it never held a dev
 and a broker refuses any other application whose base is lower. A new one that was numbered too low looks the same, except to a broker that it came to without a base in the present tenure of the slot: that one raises it.
 A new broker may leave a bookmark before it has heard the last, so the registry and the broker keep the newest application of both.
 
-**Limits.** A bookmark is of frames. If the successor has not been heard under the present grant and both brokers restart, the old one is heard until the successor is back, which then wins.
+A test of that fix found that a broker still forgot a speaker who was away while a guest had the floor. It now keeps the newest application of the last 10,000 who left, in about 2 MB.
+
+**Still open.** A bookmark is of frames. If the successor has not been heard under the present grant and both brokers restart, the old one is heard until the successor is back, which then wins.
+Closing that takes a record in the registry's log for every speaker who connects, with or without the floor, which was not built.
 A new application is refused wrongly, until it is opened again, if one broker numbers it below the last while the other cannot be reached, and either lacks the bookmark. That takes a cluster clock that has gone back, or bases that ran ahead of it.
 
 **Cost.** A replaced application no longer comes back on air when its successor has gone. An application that has lost both brokers, and must be raised above an encoder that covered for it, waits for the second broker's answer or 300 ms.
 A bookmark is up to 17 bytes longer, on the wire and in the registry's log and snapshot. No release has stored one. Not measured.
 
-**Test.** `ReplacedSourceTest`.
+**Test.** `ReplacedSourceTest`, of which `orIfBothBrokersRestartedThenToo` is expected to fail.

@@ -17,6 +17,7 @@ proof of death would let a host that is only cut off play a fenced speaker.
 
 **Still open.** A cell on one or two machines has no seconds. With two, the survivor cannot tell a dead peer from a cut, so either its
 audio or the hand-off must wait for the other, and we keep the audio.
+Taking a lone voter for dead after 10 s of silence was tried. The test passes, and when the host is only cut off, its listeners play 297 fenced frames.
 
 **Cost.** A new log command and a longer catalog entry for the cell, which older builds cannot read. With the registry down, a lane needs one of its seconds as well as its bridge, so it
 falls silent while both are dead then, which it did not before.

@@ -38,7 +38,7 @@ final class Microphone {
     private final ReplayWindow admitted = new ReplayWindow();
 
     /** The newest that has been live here, or at an earlier broker of this lane. */
-    private Application application = Application.NONE;
+    private Application application;
 
     /** The tenure in which that one came here without a base. It is then newer than any that a predecessor knew. */
     private long applicationBeganIn = Filing.NO_TENURE;
@@ -55,10 +55,15 @@ final class Microphone {
     private long bytesSinceRoll;
     private double kbitPerS;
 
-    Microphone(long room, String speaker, Numbering numbering) {
+    Microphone(long room, String speaker, Application application, Numbering numbering) {
         this.room = room;
         this.speaker = speaker;
+        this.application = application;
         this.numbering = numbering;
+    }
+
+    Application application() {
+        return application;
     }
 
     /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
@@ -83,7 +88,7 @@ final class Microphone {
             hasSource = true;
             source = connection.hello.source();
             knowsCount = itsBase <= used;
-            base = itsBase > used ? itsBase : numbering.baseAbove(used);
+            base = itsBase > used ? itsBase : numbering.baseAbove(Math.max(used, application.base()));
         } else if (itsBase == 0 && !knowsCount) {
             knowsCount = true;
             base = numbering.baseAbove(Math.max(base, highest()));

@@ -69,6 +69,7 @@ final class Speakers implements Guests {
     private final Gate gate;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private final Departed departed = new Departed();
     private final Writer out = new Writer();
     private final FrameBuffer frame = new FrameBuffer();
     private final Reminders reminders = new Reminders(each -> inform(each, each.session.peer()));
@@ -218,6 +219,9 @@ final class Speakers implements Guests {
                     .filter(connection -> now - connection.heardNs > FORGET_AFTER_NS)
                     .toList()
                     .forEach(this::disconnect);
+            byRoom.values()
+                    .forEach(room ->
+                            room.values().stream().filter(this::isUnused).forEach(departed::keep));
             byRoom.values().removeIf(room -> room.values().removeIf(this::isUnused) && room.isEmpty());
             env.counters().get("speakers").set(bySession.size());
         }
@@ -247,7 +251,8 @@ final class Speakers implements Guests {
             return;
         }
         Microphone microphone = byRoom.computeIfAbsent(room, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(claims.participant(), name -> new Microphone(room, name, numbering));
+                .computeIfAbsent(
+                        claims.participant(), name -> new Microphone(room, name, departed.take(room, name), numbering));
         if (microphone.connections.size() == MAX_CONNECTIONS_EACH) {
             disconnect(microphone.leastNeeded());
         }

@@ -2,6 +2,7 @@ package com.stagecast.relay.system.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -9,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -59,6 +61,29 @@ class ReplacedSourceTest {
         studio.run(6500);
 
         assertStaysOutAfter(this::isTheNewOnes);
+    }
+
+    @Test
+    void staysOutIfTheFloorWentToAGuestAndBackMeanwhile() {
+        studio.lost = studio.lost.or(this::isTheNewOnes);
+        studio.cluster.ok(new Write.GrantFloor("final", "guest"));
+        studio.run(8000);
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+
+        assertStaysOutAfter(this::isTheNewOnes);
+    }
+
+    @Test
+    @KnownIssue("who was heard")
+    void orIfBothBrokersRestartedThenToo() {
+        studio.lost = studio.lost.or(this::isTheNewOnes);
+        studio.cluster.ok(new Write.GrantFloor("final", "guest"));
+        restartBrokersInTurn();
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.lost = this::isTheNewOnes;
+        studio.run(2500);
+
+        assertThat(studio.sourcesSince(sinceNs)).as("who was heard").isEqualTo("N");
     }
 
     @Test
