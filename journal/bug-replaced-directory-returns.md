@@ -8,8 +8,9 @@
 
 **Fix.** `Histories`: a member says in its pings where its history began. Nobody takes a directory's word once a member of that cell has claimed a later one, even while that member is down. The registry also passes over those that its catalog lacks.
 
-**Cost.** Two numbers in each ping, and two look-ups for each message from a directory; not measured.
+A voice server that started while the new members were down still followed the old one, so the registry notes the latest history in the cell's entry. It names the member that said so, since that one may lose its disk and begin again.
 
-**Left.** The claims are kept in memory. A voice server that starts while every new member is out of reach follows the old one, until `cluster remove-node` has taken that out of the catalog. It sees just what it would if there had been no restore.
+**Cost.** Two numbers in each ping, and a few look-ups for each message from a directory; not measured. New tags in the log and the catalog, used only after a directory's restore or recovery.
+The old directory counts until the new one has been heard, which takes `cluster add-node`. If a restored one begins again with no records, its cell takes no joins until the registry has heard of that.
 
-**Tests.** `DirectoryHistoryTest.aReplacedDirectoryIsHeardByNobodyEvenOnceItsSuccessorIsDown`, `aRemovedDirectoryThatStillRunsDoesNotAnswerForACellOfItsName`.
+**Tests.** `DirectoryHistoryTest.aReplacedDirectoryIsHeardByNobodyEvenOnceItsSuccessorIsDown`, `norByAVoiceServerThatStartsWhileItsSuccessorIsDown`, `aRemovedDirectoryThatStillRunsDoesNotAnswerForACellOfItsName`.

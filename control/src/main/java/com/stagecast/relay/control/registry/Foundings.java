@@ -9,7 +9,8 @@ import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 
-/** The leader lets the newcomers of a cell that has no directory begin one, until it has seen one at work there. */
+/** The leader lets the newcomers of a cell that has no directory begin one, until it has seen one at work there.
+ * It also notes which history each directory is in. */
 final class Foundings {
     private final Mesh mesh;
     private final RegistryState state;
@@ -33,6 +34,12 @@ final class Foundings {
             if (state.foundedCells().isUnfounded(cell.name())
                     && mesh.histories().hasAny(cell.name())) {
                 proposer.propose(new Command.Founded(cell.name()));
+            }
+            if (mesh.histories().hasAny(cell.name())) {
+                Cell.History latest = mesh.histories().latestOf(cell);
+                if (!latest.equals(cell.history())) {
+                    proposer.propose(new Command.NoteHistory(cell.name(), latest));
+                }
             }
         }
     }

@@ -101,9 +101,37 @@ class DirectoryHistoryTest {
     void aReplacedDirectoryIsHeardByNobodyEvenOnceItsSuccessorIsDown() {
         ok(new Write.PutNode(NEW));
         Log restored = run(NEW, 1000);
+        assertThat(leadersHeardWhenTheOldReturns()).containsExactly(NEW.name());
+
+        ((SimProcess) restored.env).kill();
+        world.runFor(20 * SECOND);
+        assertThat(health()).isNotEqualTo(ClusterInfo.Health.UP);
+    }
+
+    @Test
+    void norByAVoiceServerThatStartsWhileItsSuccessorIsDown() {
+        ok(new Write.PutNode(NEW));
+        ((SimProcess) run(NEW, 1000).env).kill();
+
+        assertThat(leadersHeardWhenTheOldReturns())
+                .as("a replaced directory's word")
+                .isEmpty();
+    }
+
+    @Test
+    void aRestoredDirectoryThatLosesItsDiskAndBeginsAgainIsHeard() {
+        ((SimProcess) run(OLD, 1000).env).kill();
+
+        run(OLD, 0);
+
+        assertThat(health()).isEqualTo(ClusterInfo.Health.UP);
+    }
+
+    private Set<String> leadersHeardWhenTheOldReturns() {
         Node self = node(5, Role.VOICE, "east");
         NodeContext context = context(self, List.of(OLD, NEW, self));
         Mesh server = ((SimProcess) context.env()).run(new Mesh(context, Role.VOICE));
+        server.feed().restore(state.catalog().version(), state.catalog().entries());
         Set<String> leaders = new HashSet<>();
         server.on(Topic.DIRECTORY, (from, _) -> leaders.add(from.node()));
         world.runFor(SECOND);
@@ -113,11 +141,7 @@ class DirectoryHistoryTest {
                 new DirectoryMessage.Heartbeat(Vitals.of(context.env(), true), false, 0, 0).write(new Writer());
         server.links(Role.DIRECTORY).forEach(link -> link.send(heartbeat));
         world.runFor(SECOND);
-        assertThat(leaders).containsExactly(NEW.name());
-
-        ((SimProcess) restored.env).kill();
-        world.runFor(20 * SECOND);
-        assertThat(health()).isNotEqualTo(ClusterInfo.Health.UP);
+        return leaders;
     }
 
     private Log addNewcomer() {

@@ -20,6 +20,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     static void write(Writer out, Entry entry) {
         switch (entry) {
             case Node node -> node.write(out.u8(1));
+            case Cell cell when cell.history().start() > 0 -> cell.writeWithHistory(out.u8(27));
             case Cell cell when cell.hasSeconds() -> cell.writeWithSeconds(out.u8(21));
             case Cell cell -> cell.write(out.u8(2));
             case Slot slot -> slot.write(out.u8(3));
@@ -49,6 +50,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
                 yield Room.read(in).with(notice);
             }
             case 21 -> Cell.readWithSeconds(in);
+            case 27 -> Cell.readWithHistory(in);
             case 25 -> {
                 long seal = in.u64();
                 yield RemovedParticipant.read(in).with(seal);

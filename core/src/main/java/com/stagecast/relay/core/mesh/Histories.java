@@ -1,25 +1,33 @@
 package com.stagecast.relay.core.mesh;
 
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 
 /**
  * Tells a cell's directory from one that a restore, a recovery or a removal has replaced, and that still runs. That one has good
- * certificates, leads a group of its own, and cannot know. So each member says in its pings where its history began.
+ * certificates, leads a group of its own, and cannot know. So each member says in its pings where its history began, and the
+ * registry puts the latest in the catalog, for nodes that start later.
  */
 public final class Histories {
+    /** The first, of two that began at the same place. */
+    private static final BinaryOperator<Cell.History> LATER =
+            BinaryOperator.maxBy(Comparator.comparingLong(Cell.History::start));
+
     private final Role role;
     private final Catalog catalog;
 
     /** The last word of each node that the catalog lists, which holds while that node is down. */
     private final Map<String, Long> startByNode = new HashMap<>();
 
-    private final Map<String, Long> latestByCell = new HashMap<>();
+    private final Map<String, Cell.History> latestByCell = new HashMap<>();
     private LongSupplier own = () -> ReplicatedLog.NO_HISTORY;
 
     Histories(Role role, Catalog catalog) {
@@ -35,6 +43,17 @@ public final class Histories {
     /** Whether a node of this cell that the catalog lists has been a member of a directory that was at work. */
     public boolean hasAny(String cell) {
         return latestByCell.containsKey(cell);
+    }
+
+    /** What the catalog should say of a cell. It stands while its member is listed and has not said otherwise. */
+    public Cell.History latestOf(Cell cell) {
+        Cell.History noted = cell.history();
+        Cell.History latest = catalog.node(noted.member()) == null
+                ? Cell.History.FIRST
+                : new Cell.History(startByNode.getOrDefault(noted.member(), noted.start()), noted.member());
+        Cell.History claimed = latestByCell.getOrDefault(cell.name(), Cell.History.FIRST);
+        latest = LATER.apply(latest, claimed);
+        return latest.start() == 0 ? Cell.History.FIRST : latest;
     }
 
     long own() {
@@ -57,7 +76,7 @@ public final class Histories {
         for (Node node : catalog.nodes(Role.DIRECTORY)) {
             Long start = startByNode.get(node.name());
             if (start != null) {
-                latestByCell.merge(node.cell(), start, Math::max);
+                latestByCell.merge(node.cell(), new Cell.History(start, node.name()), LATER);
             }
         }
     }
@@ -66,7 +85,17 @@ public final class Histories {
     boolean isReplaced(Link link) {
         return link.role() == Role.DIRECTORY
                 && ((role == Role.REGISTRY && !isListed(link))
-                        || startByNode.getOrDefault(link.node(), 0L) < latestByCell.getOrDefault(link.cell(), 0L));
+                        || startByNode.getOrDefault(link.node(), 0L)
+                                < Math.max(
+                                        latestByCell
+                                                .getOrDefault(link.cell(), Cell.History.FIRST)
+                                                .start(),
+                                        notedFor(link.cell())));
+    }
+
+    private long notedFor(String name) {
+        Cell cell = catalog.cell(name);
+        return cell == null ? 0 : cell.history().start();
     }
 
     private boolean isListed(Link link) {

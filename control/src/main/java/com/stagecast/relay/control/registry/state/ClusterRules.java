@@ -112,6 +112,13 @@ final class ClusterRules {
         }
     }
 
+    void noteHistory(String name, Cell.History history) {
+        Cell cell = catalog.cell(name);
+        if (cell != null && !cell.history().equals(history)) {
+            feed.publish(cell.with(history));
+        }
+    }
+
     void enlist(String name) {
         Node bridge = catalog.node(name);
         Cell cell = bridge == null ? null : catalog.cell(bridge.cell());

@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -63,6 +64,8 @@ public sealed interface Command {
 
     /** This cell's directory has been seen at work. */
     record Founded(String cell) implements Command {}
+
+    record NoteHistory(String cell, Cell.History history) implements Command {}
 
     /** The barrier of the fence at this version has passed. */
     record Pass(long fence) implements Command {}
@@ -149,6 +152,8 @@ public sealed interface Command {
                 FiledBookmark.write(out.u8(73).choice(lane), bookmark);
             case Found(long atMs) -> out.u8(80).varint(atMs);
             case Founded(String cell) -> out.u8(81).text(cell);
+            case NoteHistory(String cell, Cell.History history) ->
+                out.u8(82).text(cell).varint(history.start()).text(history.member());
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
                 speaker.write(out.u8(50)).bool(connected).varint(atMs);
@@ -183,6 +188,7 @@ public sealed interface Command {
             case 3 -> new Seed(in.list(Entry::read));
             case 80 -> new Found(in.varint());
             case 81 -> new Founded(in.text());
+            case 82 -> new NoteHistory(in.text(), new Cell.History(in.varint(), in.text()));
             case 4 -> new Pass(in.varint());
             case 5 -> new Depose(in.count(), in.varint());
             case 6 -> new Fill(in.count(), in.varint(), in.text());

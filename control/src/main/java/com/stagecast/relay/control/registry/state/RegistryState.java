@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
@@ -308,6 +309,7 @@ public final class RegistryState implements ReplicatedState {
                     foundedCells.onFounded(cell);
                 }
             }
+            case Command.NoteHistory(String cell, Cell.History history) -> cluster.noteHistory(cell, history);
             case Command.Seed(List<Entry> entries) -> {
                 if (catalog.version() == 0) {
                     // As a whole, so that no node sees half a cluster.
