@@ -22,6 +22,9 @@ A WHEP player counts if its last report shows such a round trip, or a tenth lost
 
 On real processes, beside the twenty on their bad link, WebSockets whose pongs came after 400 ms were thinned and newcomers refused. At 100 ms, or with no pongs, they kept every frame.
 
+**Tried for fewer than 16, and not kept.** Any panel's queue had the browsers pinged, and those that waited made up the quorum. `MixedAudienceTest.newcomersWaitEven…` then passed. But one SDK listener that reported a queue,
+beside 45 browsers that were 400 ms away and 15 near ones, cut everybody to 25% of the frames and shut the door, where today all keep every frame. A round trip cannot tell a far browser from a queued one, so that is the first bug again.
+
 **Cost.** Those pings, while the network is full. A queue that the native listeners
 agree on still makes everybody's bundles six frames long, which is 100 ms. A server whose whole audience is behind one link still sheds, until a listener from elsewhere is on the panel.
 

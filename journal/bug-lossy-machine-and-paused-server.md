@@ -18,6 +18,8 @@ Later 3 throws of 151 missed, for two more causes:
 
 **Result.** 1 throw of 401 misses, by 26 ms. With two faults at once and random loss, some run of losses will always be long enough.
 
+**Tried, and not kept.** Repeating a hello every 30 ms, where it waits 120 ms and longer. The placed run of losses then cost 566 ms in place of 606, for at least four times the hellos in every rush.
+
 **Cost.** A spare is sometimes asked to play a round trip sooner. Not measured.
 
 **Test.** That schedule, unchanged, in `FailoverScenariosTest.aRandomScheduleMeetsItsLimits`. `LastChanceTest` and `PhoneTest.aFrameThatIsInHand…` show the last two causes. `KnownGapsTest.aFarPhone…` places such a run of losses, and is expected to fail.
