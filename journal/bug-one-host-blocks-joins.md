@@ -17,4 +17,4 @@
 A host that showed one good token without end passed every check. Each of its joins also held a seat for 2.5 s, so a trickle of 500 a second would still have filled a small server.
 A server now takes a token four times a second (`Repeats`). A repeat beyond that is refused before its signature is checked, holds no seat, and over UDP counts against its host as a failure.
 A token is known by its signed part, since one can have many signatures, and is charged only once it has proved genuine, since that part can be guessed.
-It costs each join one more SHA-256 of its token, on the voice thread. A host with hundreds of good tokens cannot be told from a stadium: `othersStillJoinAtOnceIfItHasMany…` is expected to fail.
+It costs each join one more SHA-256 of its token, on the voice thread. A host with hundreds of good tokens cannot be told from a stadium, and with more tokens than a server has seats it could simply sit in them all, however fairly joins were queued: `othersStillJoinAtOnceIfItHasMany…` is expected to fail.

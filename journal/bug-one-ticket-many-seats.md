@@ -34,5 +34,6 @@ On real processes, two more devices that dialled again whenever they were cut of
 Ending a long cover, or voiding the ticket, was not built: the device dials again, or is handed the next ticket.
 
 **What is left.** A second device hears for up to a minute, and afterwards in snatches; one that asks for under half of the audio is never stopped. Nor is any while its cell's directory is down or misses a server.
+`aTicketLetsOnlyOneDeviceHear` allows 20 s, which honest phones use too, and is still expected to fail.
 
 **Cost.** A listener whose link needs its standby for over half of the time, for minutes, is without one for about 10 s at a time. A small message with each heartbeat while standbys play on request, and 8 bytes a seat. Not measured.

@@ -19,7 +19,10 @@ If a pair still stands after 10 s, which is longer than any lease, it fetches th
 | Each join is passed on to the other cells | It multiplies a stampede by six, and what is lost stays lost |
 | The registry keeps every seat | Its memory would follow the audience |
 
-**What is left.** Two cells that reach neither each other nor the registry must both go on taking joins, so both devices hear until the registry is back. No fix can change that.
+**What failed first.** Any later generation counted. A model-run test of the fix then drained the older device's cell: its move was a join, had the higher generation, and ended the newer device, 16 times of 16.
+Now only a join without a receipt keeps its token. Ordering devices by their first joins would need that time in the receipt, whose signed form released clients check.
+
+**What is left.** If the seat with the higher generation showed a receipt, both stay. Two cells that reach neither each other nor the registry must both go on taking joins, so both devices hear until the registry is back. No fix can change that.
 A seat that has failed over lacks its token. The SDK shows it again with its next renewal, within two minutes. A browser, a WHEP player or an SDK before 0.3.0 does not, so if it changes servers before the older seat has been ended, both stay.
 
 **Cost.** Each seat keeps its token: about 290 bytes for a typical one, beside 1 KiB. With two cells or more the leader asks each cell a question every 2 s when idle, and reads up to 8,000 seats a second from each.

@@ -72,9 +72,9 @@ public final class Catalog {
         return version < heardOfVersion;
     }
 
-    /** Whether word of a newer version would get here now. A registry that is cut off goes on taking writes. */
-    public boolean isInTouch() {
-        return inTouch;
+    /** Whether it knows of no newer version, and word of one would get here. A registry that is cut off goes on taking writes. */
+    public boolean isUpToDate() {
+        return inTouch && !isBehind();
     }
 
     public void setInTouch(boolean isInTouch) {
@@ -83,7 +83,7 @@ public final class Catalog {
 
     /** What to tell a client that names a room which is not here. */
     public Reason whyNoRoom() {
-        return hasCaughtUp() && !isBehind() && inTouch ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
+        return hasCaughtUp() && isUpToDate() ? Reason.NO_SUCH_ROOM : Reason.UNAVAILABLE;
     }
 
     /** Takes the entry that makes the next version. */

@@ -33,7 +33,7 @@ final class Currency {
     /** How near a role is to the registry's leader, which alone knows that there is no newer version. */
     enum Touch {
         NONE,
-        /** Through sources that are all heard now. */
+        /** Through sources that are all heard now, and lack nothing that they know of. */
         HEARS,
         LEADS
     }
@@ -54,7 +54,7 @@ final class Currency {
     }
 
     Touch touch() {
-        return leads ? Touch.LEADS : catalog.isInTouch() ? Touch.HEARS : Touch.NONE;
+        return leads ? Touch.LEADS : catalog.isUpToDate() ? Touch.HEARS : Touch.NONE;
     }
 
     /** Notes that the catalog or a neighbour's claim has changed. */

@@ -154,10 +154,10 @@ final class Speakers implements Guests {
         }
     }
 
-    /** With no lease this broker may lack a removal that the token came after, so then the token's own date stands. */
+    /** With no lease, or no word of the registry, this broker may lack a removal that the token came after, so then the token's own date stands. */
     private Claims dated(long room, Claims claims) {
-        long datedMs =
-                lease.isHeld(env.nowNs()) ? catalog.admitsFromMs(room, claims.participant()) : claims.issuedAtMs();
+        boolean isInformed = lease.isHeld(env.nowNs()) && catalog.isUpToDate();
+        long datedMs = isInformed ? catalog.admitsFromMs(room, claims.participant()) : claims.issuedAtMs();
         return new Claims(claims.participant(), claims.room(), claims.access(), datedMs, claims.expiresAtMs());
     }
 

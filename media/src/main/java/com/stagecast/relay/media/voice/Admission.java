@@ -193,7 +193,9 @@ final class Admission {
             return objection != null ? objection : Reason.OVERLOADED;
         }
         Seat seat = applicant.seatFor(pass);
-        seat.onToken(token);
+        if (receipt == null) { // With one, it may be the older device that has only changed its cell.
+            seat.onToken(token);
+        }
         seats.reserve(seat);
         turns.onSeatTaken(env.nowNs());
         commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());

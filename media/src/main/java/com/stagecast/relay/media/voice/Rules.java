@@ -68,6 +68,10 @@ final class Rules {
         return Math.max(statedMs, catalog.admitsFromMs(admitted.room(), claims.participant()));
     }
 
+    boolean isUpToDate() {
+        return catalog.isUpToDate();
+    }
+
     /** The date for a session that knows of every earlier removal. Any later one then bars it, whatever the clocks say. */
     long strictDateOf(Pass pass) {
         return Math.min(pass.issuedAtMs(), catalog.admitsFromMs(pass.room(), pass.participant()));

@@ -33,7 +33,7 @@ final class Seats {
     /** Two seconds, by which time a failover has taken the seat. */
     private static final int ROUNDS_TO_LIST_A_STANDBY = 4;
 
-    /** A second and a half, which is longer than a feed seems alive after a cut. Removals come wherever audio does. */
+    /** A second and a half, which is longer than a feed seems alive, or the registry in touch, after a cut. */
     private static final int ROUNDS_TO_KNOW_OF_REMOVALS = 4;
 
     final Audiences audiences;
@@ -273,7 +273,8 @@ final class Seats {
 
     private void tightenDate(Seat seat) {
         if (seat.roundsFed < ROUNDS_TO_KNOW_OF_REMOVALS) {
-            seat.roundsFed = (byte) (audiences.isFeedAlive(seat.audience.room) ? seat.roundsFed + 1 : 0);
+            boolean isInformed = rules.isUpToDate() && audiences.isFeedAlive(seat.audience.room);
+            seat.roundsFed = (byte) (isInformed ? seat.roundsFed + 1 : 0);
             if (seat.roundsFed == ROUNDS_TO_KNOW_OF_REMOVALS) {
                 seat.issuedAtMs = rules.strictDateOf(seat.pass());
             }

@@ -109,7 +109,7 @@ public sealed interface Request {
     /**
      * Asks its server for a {@link Reply.Renewed}.
      *
-     * @param token the one that it joined with, which a server that took it in by ticket lacks. A client may leave it out
+     * @param token the one that it joined with, if it showed no receipt then, which a server that took it in by ticket lacks. A client may leave it out
      */
     record Renew(String token) implements Request {
         public Renew() {

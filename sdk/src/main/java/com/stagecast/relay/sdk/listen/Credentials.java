@@ -23,6 +23,7 @@ final class Credentials {
     private long dueWallMs; // the monotonic clock stops while the device sleeps
     private long quietUntilNs;
     private int showingsLeft;
+    private boolean isFirstJoin; // Only such a seat may end another device's in another cell, which takes the token.
 
     Credentials(Env env, String token, byte[] receipt) {
         this.token = token;
@@ -40,6 +41,7 @@ final class Credentials {
     }
 
     void onJoined(Reply.Joined joined) {
+        isFirstJoin = receipt.length == 0;
         keep(joined.receipt(), joined.ticket(), 0);
     }
 
@@ -65,7 +67,7 @@ final class Credentials {
             return;
         }
         if (nowNs >= dueNs || env.wallMs() >= dueWallMs) {
-            server.send(new Request.Renew(token));
+            server.send(new Request.Renew(isFirstJoin ? token : ""));
             quietUntilNs = nowNs + AGAIN_NS;
         } else if (showingsLeft > 0 && ticket != null && standby != null && standby.keys() != null) {
             showingsLeft--;

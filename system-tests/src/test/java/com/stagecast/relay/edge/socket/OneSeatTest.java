@@ -12,6 +12,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -97,13 +98,23 @@ class OneSeatTest {
     }
 
     @Test
+    @KnownIssue("devices that hear on one ticket")
     void aTicketLetsOnlyOneDeviceHear() {
+        List<String> ends = new ArrayList<>();
+
+        cover(sockets.standBy(name(1), tickets.getFirst(), noting(ends)), 20);
+
+        assertThat(ends).as("devices that hear on one ticket").containsAnyOf("end", "closed");
+    }
+
+    @Test
+    void aSecondDeviceIsCutOffWithinAMinute() {
         List<String> ends = new ArrayList<>();
         SimSockets.Line second = sockets.standBy(name(1), tickets.getFirst(), noting(ends));
 
         cover(second, 40);
 
-        assertThat(ends).as("devices that hear on one ticket").containsAnyOf("end", "closed");
+        assertThat(ends).containsAnyOf("end", "closed");
         assertThat(listed()).extracting(Read.Listener::server).containsExactly(name(0));
     }
 

@@ -73,6 +73,23 @@ class SecondDeviceTest {
     }
 
     @Test
+    void anOlderDeviceThatChangesCellByItselfDoesNotEndTheNewer() {
+        Show three = new Show(Scale.of(3, 2, 100), 1);
+        Fan older = three.seat(1, ONE).getFirst();
+        Fan newer = three.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
+        three.runFor(3 * SECOND);
+
+        older.phone.post(() -> older.machine.moveTo("cell-3"));
+        three.runFor(16 * SECOND);
+        assertThat(older.seat().generation()).isGreaterThan(newer.seat().generation());
+        assertThat(newer.hears()).isTrue();
+
+        older.phone.stepWallClock(120_000); // It renews at once, and must not show its token then either.
+        three.runFor(8 * SECOND);
+        assertThat(newer.hears()).isTrue();
+    }
+
+    @Test
     void theSameNameInAnotherRoomIsAnotherSeat() {
         show.cluster.ok(new Write.CreateRoom("lobby"));
         Fan fan = show.seat(1, ONE).getFirst();

@@ -22,6 +22,7 @@ import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -119,14 +120,16 @@ class StaleCatalogTest {
         }
     }
 
-    @Test
-    void aRoomThatOnlyACutOffRegistryKnowsIsNotSaidNotToExist() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRoomThatOnlyACutOffRegistryKnowsIsNotSaidNotToExist(boolean isOnlyDeaf) {
         Set<Address> registry = addresses(node -> node.has(Role.REGISTRY));
         Set<Address> others = addresses(node -> !node.has(Role.REGISTRY));
         stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
         stage.run(2 * SECOND);
-        stage.lost = (from, to) ->
-                (registry.contains(from) && others.contains(to)) || (others.contains(from) && registry.contains(to));
+        stage.lost = (from, to) -> (!isOnlyDeaf && registry.contains(from) && others.contains(to))
+                || (others.contains(from) && registry.contains(to));
+        stage.run(isOnlyDeaf ? SECOND : 0);
         stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
@@ -168,6 +171,27 @@ class StaleCatalogTest {
         stage.cluster.ok(new Write.RemoveParticipant(Stage.ROOM, "fan"));
         stage.run(100 * MS);
         assertThat(fan.ended).isEqualTo(Cause.REMOVED);
+    }
+
+    @Test
+    void norDoesOneThatACutOffRegistryKeptToItself() {
+        Set<Address> registry = addresses(node -> node.has(Role.REGISTRY));
+        Set<Address> others = addresses(node -> !node.has(Role.REGISTRY));
+        stage.lost = (from, to) ->
+                (registry.contains(from) && others.contains(to)) || (others.contains(from) && registry.contains(to));
+        stage.cluster.call(new Write.RemoveParticipant(Stage.ROOM, "cy"));
+        stage.run(SECOND);
+        long aheadMs = stage.cluster.wallMs() + Claims.LEEWAY_MS;
+        String token = stage.cluster.token(new Claims("cy", Stage.ROOM, Claims.Access.SPEAKER, aheadMs, 2 * aheadMs));
+        Fan fan = new Fan(token);
+        Stage.Caster guest = stage.new Caster(token, SpeakerOptions.DEFAULT);
+        stage.run(4 * SECOND);
+
+        stage.lost = (_, _) -> false;
+        stage.run(3 * SECOND);
+
+        assertThat(fan.cells).isNotEmpty();
+        assertThat(Arrays.asList(fan.ended, guest.ended)).containsOnlyNulls();
     }
 
     @Test
