@@ -20,6 +20,7 @@ A hand-off waits for both lanes anyway. A lane whose slots are vacant is not wai
 `tools/model/rejoin.pml` checks this, though not across a change of voters.
 
 **Still open.** If a bridge of each lane restarts before the first has caught up, neither lane has a lease to vouch by. Those two may be all who had a fence, since two cells must hand off with one of them gone.
+All of one lane's voters may be the only ones too, as Spin shows with `NO_OWN_VOTE`, so that lane stays silent if they restart together. Always waiting for the other lane would mend that, but then no broker could be replaced while that lane's bridges are away.
 A bridge that votes alone has no witness either. It would take a disk, and a way to tell an old disk from a current one.
 
 **Other witnesses** were worked out on paper, and not built. Neither is any better.
@@ -33,4 +34,4 @@ A bridge that votes alone has no witness either. It would take a disk, and a way
 Of 240 simulated clusters that lost two to four nodes for good, the same 157 could hand off before and after. Four, which had each lost four nodes and could not hand off, are now silent as well.
 
 **Tests.** `VotersTest.carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown`, `countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence`, `letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease`, `replacesNoBrokerOnTheWordOfOneBridgeOfFour`, and for
-what is open `carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown`.
+what is open `carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown` and `carriesOnInTwoCellsWhenALanesTwoBridgesRestartTogetherWithTheRegistryDown`.

@@ -211,6 +211,20 @@ class VotersTest {
     }
 
     @Test
+    @KnownIssue("the lane of the restarted bridges")
+    void carriesOnInTwoCellsWhenALanesTwoBridgesRestartTogetherWithTheRegistryDown() {
+        Stage stage = new Stage(2, 1);
+        stage.killRegistry();
+
+        List.of("cell-1-bridge-a1", "cell-2-bridge-a1").forEach(stage::restart);
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1"))
+                .as("the lane of the restarted bridges")
+                .isPositive();
+    }
+
+    @Test
     void letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease() {
         Stage stage = new Stage(2, 1);
         stage.isolate("cell-2", "broker-a1", "broker-b1", "ann");
