@@ -182,13 +182,7 @@ final class Line implements Failover.Standby {
     /** A server that bundles shows less in a given time, and one that is nearly full needs its claims far apart. */
     @Override
     public long trialNs() {
-        long scatterNs = Failover.TRIAL_NS / 2;
-        if (heard.isTight()) {
-            scatterNs = 4 * Failover.TRIAL_NS;
-        } else if (heard.holdNs() > 0) {
-            scatterNs =
-                    3 * Failover.TRIAL_NS; // a claim follows a datagram, so a short time would make two or three bursts
-        }
+        long scatterNs = heard.isTight() ? 4 * Failover.TRIAL_NS : Failover.TRIAL_NS / 2;
         return Failover.TRIAL_NS + heard.holdNs() + Math.floorMod(id, scatterNs);
     }
 

@@ -62,11 +62,10 @@ class SpreadingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false, 20, 100, 1300", "3, false, 100, 200, 1300", "3, true, 100, 200, 1600"})
-    void aLostServersListenersClaimTheirSeatsOverSomeTime(
-            int frames, boolean full, long stepMs, long gapMs, long allMs) {
+    @CsvSource({"1, 20, 100, 1300", "3, 100, 200, 1600"})
+    void aLostServersListenersClaimTheirSeatsOverSomeTime(int frames, long stepMs, long gapMs, long allMs) {
         Show show = showOf(2, frames, 400);
-        if (full) {
+        if (frames > 1) {
             show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
             show.run(1000);
         }
@@ -78,6 +77,21 @@ class SpreadingTest {
         assertThat(claims).allMatch(each -> each < orphans / 3);
         assertThat(show.count("takeovers_total")).isEqualTo(orphans);
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(gapMs);
+    }
+
+    /** Spreading these too would leave them longer without a standby, for the sake of a server that has time. */
+    @Test
+    void onAServerThatBundlesAndIsNotFullTheyAllClaimSoonAndMissNothing() {
+        Show show = showOf(2, 3, 400);
+        show.kill(show.serverOf(show.phones.getFirst()));
+        long orphans = 400 - show.count("listeners");
+
+        show.run(700);
+        assertThat(show.count("takeovers_total")).isEqualTo(orphans);
+        show.run(600);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(200);
+        assertThat(show.mostMissed()).isZero();
     }
 
     @Test
