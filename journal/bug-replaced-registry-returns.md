@@ -17,3 +17,6 @@ Reads and `add-node` need no such word: a member that the catalog lacks is diall
 and to wait for that would let one dead cell of two stop every write. `norDoesOneThatComesBackWithABrokerOfItsOwn` is expected to fail.
 
 **Tests.** `EnrolmentTest.aRegistryThatWasReplacedOnOtherHostsTakesNoWriteOnceItIsDialled`, `aRegistryThatWasReplacedAndRemovedTakesNoWrite`.
+
+**A bug that the need for a follower caused.** A registry that was cut from every node answered the repeat of a committed write with `unavailable`, where it had said `barrier_pending`. A repeat applies nothing, so it now needs no follower (`EndingTest.staysPending…`).
+A new write is still refused there. So `EndingTest.doesNotSayThatARoomIsOpen…` expects that first, and `barrier_pending` once one directory is back.

@@ -262,12 +262,12 @@ public final class Registry implements Machine, Operations {
     }
 
     private void admit(Command command, long judgedAtVersion) {
-        if (lacksWitness(command)) {
-            env.counters().dropped("unwitnessed_write").increment();
-        } else if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
+        if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
             // The log gives the first answer in place of this one, for as long as it has that.
             String why = "this request id was used so long ago that its answer is forgotten. Nothing was done again";
             proposer.propose(new Command.Refuse(call, Problem.REQUEST_ID_REUSED, why));
+        } else if (lacksWitness(command)) {
+            env.counters().dropped("unwitnessed_write").increment();
         } else if (command instanceof Command.Call call && Turnstile.guards(call.write())) {
             turnstile.admit(call, judgedAtVersion);
         } else {

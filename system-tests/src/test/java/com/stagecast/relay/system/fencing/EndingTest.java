@@ -79,6 +79,14 @@ class EndingTest {
             });
         }
 
+        assertThat(call("create", new Write.CreateRoom(ROOM)))
+                .as("a registry that nobody follows takes no write")
+                .isInstanceOfSatisfying(
+                        Answer.Failed.class,
+                        failed -> assertThat(failed.problem()).isEqualTo(Problem.UNAVAILABLE));
+        stage.harm((from, to, bytes) -> from.startsWith("cell-1-directory") || to.startsWith("cell-1-directory")
+                ? 0
+                : REGISTRY_ALONE.delayNs(from, to, bytes));
         assertPending(call("create", new Write.CreateRoom(ROOM)));
 
         stage.harm(Harm.NONE);
