@@ -13,6 +13,7 @@
 **Fix.** RTP and WHIP packets are dated by the kernel's stamp. A node turns to another sender only after a broker has answered since the silence. One that has sent beside the main must also have got 200 ms of its timeline through alone.
 
 **Tried.** The span of the backup's timestamps, in place of what came through: one packet from before a cut and one from after it made up the span.
+Then only consecutive packets counted, and a test of the fix found that a backup with 30% loss took over after up to 659 ms. Holes of up to 100 ms now count as having come through.
 
 **Cost.** A takeover on one node comes one or two packets later, and what waited is still played. It waits while no broker answers. The kernel stamps every packet on a voice server's host; not measured.
 

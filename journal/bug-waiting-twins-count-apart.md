@@ -8,6 +8,8 @@
 
 **Fix.** A stream that cannot be aired keeps no counts. Its first packet on air is counted as a new twin's is: from the aired frame if there is one, and else from its own sequence.
 
+A later test found the same with no fault: a twinned backup took over from a main at one of its two nodes, and one packet in ten takeovers was played twice. That node counted on from the main, and the other a wrap higher. Both now count a wrap higher.
+
 **Cost.** None known.
 
-**Test.** `PausedIngestTest.twinsThatHaveWaitedForTheFloorPlayNothingTwice`.
+**Test.** `PausedIngestTest.twinsThatHaveWaitedForTheFloorPlayNothingTwice` and `RtpStreamTest.aBackupIsCountedAlike…`.

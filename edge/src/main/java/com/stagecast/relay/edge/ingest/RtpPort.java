@@ -77,6 +77,11 @@ public final class RtpPort implements Machine {
         }
 
         @Override
+        public void onNewEncoder() {
+            source.onNewEncoder();
+        }
+
+        @Override
         public boolean isKnownSince(long timeNs) {
             return source.hasWordSince(timeNs);
         }

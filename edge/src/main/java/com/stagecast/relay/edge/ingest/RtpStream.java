@@ -37,6 +37,7 @@ final class RtpStream {
     private @Nullable RtpPacket newest;
     private long highest = -1;
     private boolean waiting;
+    private boolean newEncoder;
     private int afterSkipped = -1;
 
     /** {@code followsBreak} says that nothing before it is worth waiting for. */
@@ -57,6 +58,11 @@ final class RtpStream {
                 ? WRAP + packet.header().sequence()
                 : packet.header().indexNear(highest);
         boolean renumbered = count < 0 || reusesNumber(packet, count);
+        if (newEncoder && highest >= 0) {
+            count += WRAP;
+            renumbered = false;
+        }
+        newEncoder = false;
         waiting &= missedNs < STOPPED_NS;
         if (aired != null && isAnothers(aired)) {
             count = packet.header().indexNear(aired.count());
@@ -91,6 +97,11 @@ final class RtpStream {
     void forgetCounts() {
         highest = -1;
         newest = null;
+    }
+
+    /** The next packet is another encoder's. It is counted as it is by a twin that has been waiting with that one. */
+    void onNewEncoder() {
+        newEncoder = true;
     }
 
     /** Leaves the encoder that it waits with for this packet's, if that is the one on air. */

@@ -36,6 +36,9 @@ final class Senders {
 
         /** Whether their word is from this time or later. If it is not, they are asked. */
         boolean isKnownSince(long timeNs);
+
+        /** See {@link RtpStream#onNewEncoder}. */
+        void onNewEncoder();
     }
 
     private record Sent(Address from, RtpPacket packet) {}
@@ -75,19 +78,22 @@ final class Senders {
             if (!rivals.contains(sent.from())
                     || cameThroughNs(own) >= RtpStream.STOPPED_NS
                     || held.size() == MOST_HELD) {
+                air.onNewEncoder();
                 own.forEach(this::pass);
             }
         }
     }
 
-    /** How much of an encoder's timeline these packets cover, leaving out what was lost between them. */
+    /** How much of an encoder's timeline these packets cover, leaving out any loss that is long enough to be the silence. */
     private static long cameThroughNs(List<Sent> own) {
         long sumNs = 0;
         for (int i = 1; i < own.size(); i++) {
             RtpPacket before = own.get(i - 1).packet();
             RtpPacket packet = own.get(i).packet();
-            if (packet.header().sequence() == ((before.header().sequence() + 1) & 0xffff)) {
-                sumNs += Math.max(0, packet.afterNs(before));
+            long stepNs = Math.max(0, packet.afterNs(before));
+            boolean follows = packet.header().sequence() == ((before.header().sequence() + 1) & 0xffff);
+            if (follows || stepNs <= RtpStream.STOPPED_NS / 2) {
+                sumNs += stepNs;
             }
         }
         return sumNs;

@@ -99,6 +99,10 @@ public final class Source implements Session, SpeakerEvents {
         return stream.turnsTo(packet, speaker.aired());
     }
 
+    void onNewEncoder() {
+        stream.onNewEncoder();
+    }
+
     /** See {@link Senders.Air#isKnownSince}. */
     boolean hasWordSince(long timeNs) {
         boolean has = speaker.statusNs() >= timeNs;

@@ -18,6 +18,23 @@ class RtpStreamTest {
     private final RtpStream stream = new RtpStream();
 
     @Test
+    void aBackupIsCountedAlikeByTheNodeThatHadTheMainAndByOneThatWaited() {
+        List<RtpStream.Place> atMains = new ArrayList<>();
+        List<RtpStream.Place> atTwin = new ArrayList<>();
+        RtpStream mains = new RtpStream();
+        RtpPacket last = new RtpPacket(new RtpHeader(false, false, 111, 1000, 0, 1), new byte[0], 0);
+        RtpPacket backup = new RtpPacket(new RtpHeader(false, false, 111, 9000, 48_000_000, 1), new byte[0], 220 * MS);
+        mains.offer(last, null, 0, atMains::add);
+        Aired stopped = new Aired(atMains.getLast().count(), 0, 220 * MS);
+
+        mains.onNewEncoder();
+        mains.offer(backup, stopped, 220 * MS, atMains::add);
+        new RtpStream().offer(backup, stopped, 220 * MS, atTwin::add);
+
+        assertThat(atMains.getLast().count()).isEqualTo(atTwin.getLast().count());
+    }
+
+    @Test
     void aTwinThatStartsAfterSeveralWrapsCountsAlike() {
         send(65_000, 200_000, i -> 20L * i);
         long highest = places.getLast().count();

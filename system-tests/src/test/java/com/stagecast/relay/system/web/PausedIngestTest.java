@@ -142,6 +142,21 @@ class PausedIngestTest {
         assertThat(whip.ended).isEqualTo(Reason.REPLACED);
     }
 
+    @Test
+    void aBackupThatLosesEveryOtherPacketTakesOverInTime() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1234);
+        studio.run(1000);
+        Studio.Encoder backup = studio.new Encoder('B', 1, 1234);
+        studio.lost = (from, _) -> from.equals(backup.address()) && backup.sent % 2 == 0;
+        studio.run(1000);
+        long sinceNs = studio.now();
+
+        main.on = false;
+        studio.run(1500);
+
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(400);
+    }
+
     /** So that the packet that comes first afterwards is now the main's and now the backup's. */
     private void inEachPhase(LongConsumer troubleForMs) {
         for (long ms : new long[] {250, 260, 310, 900}) {
