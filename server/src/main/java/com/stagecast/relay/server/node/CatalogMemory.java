@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +23,7 @@ final class CatalogMemory implements AutoCloseable {
 
     final long atStart;
 
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("catalog-memory").daemon().factory());
+    private final Scribe scribe = new Scribe("catalog-memory");
     private final List<Counter> versions = new CopyOnWriteArrayList<>();
     private final Path folder;
     private final Keyring keys;
@@ -39,23 +36,18 @@ final class CatalogMemory implements AutoCloseable {
         this.keys = keys;
         atStart = read();
         written = atStart;
-        var _ = timer.scheduleWithFixedDelay(this::write, WRITE_EVERY_MS, WRITE_EVERY_MS, TimeUnit.MILLISECONDS);
+        var _ = scribe.thread.scheduleWithFixedDelay(
+                this::write, WRITE_EVERY_MS, WRITE_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     void follow(Counter version) {
         versions.add(version);
     }
 
-    /** A disk that hangs holds it up only for a moment. */
     @Override
     public void close() {
-        timer.execute(this::write);
-        timer.shutdown();
-        try {
-            var _ = timer.awaitTermination(WRITE_EVERY_MS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        scribe.thread.execute(this::write);
+        scribe.close();
     }
 
     private long read() {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,8 @@ final class Credentials implements Tokens, AutoCloseable {
     private final Path jwks;
     private final NodeKeys keys;
     private final Counters counters;
-    private final Path keyHistory;
+    private final Scribe scribe = new Scribe("key-history");
+    private final Consumer<String> remember;
     private volatile TokenKeys tokens;
     private @Nullable TlsFiles tls;
     private List<String> loaded;
@@ -46,7 +48,12 @@ final class Credentials implements Tokens, AutoCloseable {
 
     /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt, and to know a stale file */
     Credentials(Node node, Path jwks, Path keyHistory, NodeKeys keys, Counters counters) throws IOException {
-        this.keyHistory = keyHistory;
+        this(node, jwks, keyHistory, history -> remember(keyHistory, history), keys, counters);
+    }
+
+    Credentials(Node node, Path jwks, Path keyHistory, Consumer<String> remember, NodeKeys keys, Counters counters)
+            throws IOException {
+        this.remember = remember;
         this.node = node;
         this.jwks = jwks;
         this.keys = keys;
@@ -109,6 +116,7 @@ final class Credentials implements Tokens, AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        scribe.close();
     }
 
     /** A stale copy of the file must not bring back what was revoked, nor another cluster's cut this node off. */
@@ -151,7 +159,7 @@ final class Credentials implements Tokens, AutoCloseable {
         try {
             TokenKeys next = new TokenKeys(Files.readString(jwks), earlier);
             if (!next.history().equals(earlier)) {
-                remember(next.history());
+                scribe.thread.execute(() -> remember.accept(next.history()));
             }
             return next;
         } catch (IllegalArgumentException e) {
@@ -159,8 +167,8 @@ final class Credentials implements Tokens, AutoCloseable {
         }
     }
 
-    /** A node must start, and take new keys, even on a disk that is full. */
-    private void remember(String history) {
+    /** A node must start, and take new keys, even on a disk that is full or hangs. */
+    private static void remember(Path keyHistory, String history) {
         try {
             Files.createDirectories(keyHistory.resolve("..").normalize());
             SafeFiles.writePublic(keyHistory, history);

@@ -268,6 +268,27 @@ class RunningNodeTest {
     }
 
     @Test
+    @Timeout(20)
+    void retiresAKeyWhileItsDiskHangs() throws Exception {
+        String old = token("", Claims.Access.ADMIN);
+        CompletableFuture<Void> thawed = new CompletableFuture<>();
+        try (Credentials credentials = new Credentials(
+                dir.read().node("two").node(),
+                dir.jwksFile(),
+                dir.tokenKeyHistory("two"),
+                _ -> assertThat(thawed).succeedsWithin(Duration.ofMinutes(1)),
+                dir.keys("two"),
+                new Counters())) {
+            dir.tokenKeys().rotate();
+            dir.tokenKeys().retire();
+            credentials.follow();
+
+            assertThat(credentials.accepts(old, System.currentTimeMillis())).isFalse();
+            thawed.complete(null);
+        }
+    }
+
+    @Test
     void takesUpNewTokenKeysAndCertificatesWithoutARestart() throws Exception {
         start("one", "two");
         String old = token("", Claims.Access.ADMIN);
