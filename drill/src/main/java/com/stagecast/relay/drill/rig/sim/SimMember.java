@@ -35,6 +35,7 @@ final class SimMember {
     private int stored;
     private boolean votes;
     private @Nullable Life life;
+    private boolean hasFlooded;
 
     /** A snapshot, and how many entries went into it. */
     private record Disk(int index, byte[] snapshot) {}
@@ -74,6 +75,10 @@ final class SimMember {
 
     void regainVote() {
         votes = true;
+    }
+
+    void onFlood() {
+        hasFlooded = true;
     }
 
     ReplicatedLog open(Env env, ReplicatedState state) {
@@ -157,6 +162,15 @@ final class SimMember {
             Submission submission = new Submission(command.clone(), done);
             waiting.add(submission);
             group.propose(SimMember.this, submission);
+        }
+
+        /**
+         * A real member names its history in each ping, which undoes what a flood has made up in its name. Nothing restores a
+         * simulated group, so only a member that has flooded has anything to say.
+         */
+        @Override
+        public long historyStart() {
+            return hasFlooded ? 0 : NO_HISTORY;
         }
 
         @Override

@@ -178,6 +178,9 @@ public final class SimNode {
 
     void impose(Conditions imposed) {
         conditions = imposed;
+        if (imposed.flooding() && member != null) {
+            member.onFlood();
+        }
         if (life != null) {
             life.harness.impose(imposed);
         }
