@@ -18,6 +18,7 @@ With two cells a lease needs both, and either may be the only one that had a fen
 A lane counts as blocked when all of its voters report, or when both lanes have enough at one time. A voter that starts then finds each fence with any other voter of its lane, or with a leased broker of the other.
 A hand-off waits for both lanes anyway. A lane whose slots are vacant is not waited for, and its spares vouch for nobody; without that, losing a host and then one voice server would freeze the floor.
 `tools/model/rejoin.pml` checks this, though not across a change of voters.
+Both lanes were also given the same seconds, since each avoided only those that the other had already. Lane B now avoids those that lane A is about to get, among the servers that are up by then.
 
 **Still open.** If a bridge of each lane restarts before the first has caught up, neither lane has a lease to vouch by. Those two may be all who had a fence, since two cells must hand off with one of them gone.
 All of one lane's voters may be the only ones too, as Spin shows with `NO_OWN_VOTE`, so that lane stays silent if they restart together. Always waiting for the other lane would mend that, but then no broker could be replaced while that lane's bridges are away.

@@ -103,7 +103,8 @@ final class Franchise {
             return List.of();
         }
         List<String> present = cell.seconds(lane);
-        List<String> others = cell.seconds(lane == Lane.A ? Lane.B : Lane.A);
+        // Both lanes get theirs in the same turn, so the catalog does not have lane A's yet.
+        List<String> others = lane == Lane.A ? cell.seconds(Lane.B) : secondsFor(cell, Lane.A);
         Set<String> machines = new HashSet<>(Set.of(bridge.machine()));
         List<String> picked = catalog.nodes(Role.VOICE, cell.name()).stream()
                 .filter(server -> server.drainByMs() == 0 && isAlive(server, present))

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
@@ -87,6 +88,13 @@ class VotersTest {
         assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
         stage.world.runFor(12 * SECOND);
         assertThat(stage.catalog().cell("cell-1").seconds(Lane.A)).hasSize(2).doesNotContainAnyElementsOf(lost);
+    }
+
+    @Test
+    void givesEachLaneItsOwnSecondsWhereThereAreEnough() {
+        Cell cell = oneCell(5).catalog().cell("cell-1");
+
+        assertThat(cell.seconds(Lane.A)).hasSize(2).doesNotContainAnyElementsOf(cell.seconds(Lane.B));
     }
 
     @Test
