@@ -90,6 +90,19 @@ class SecondDeviceTest {
     }
 
     @Test
+    @KnownIssue("the newer device hears")
+    void norDoesOneThatMovesIntoTheNewersCell() {
+        Fan older = show.seat(1, ONE).getFirst();
+        Fan newer = show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
+        show.runFor(3 * SECOND);
+
+        show.cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 60_000, false));
+        show.runFor(3 * SECOND);
+
+        assertThat(newer.hears()).as("the newer device hears").isTrue();
+    }
+
+    @Test
     void theSameNameInAnotherRoomIsAnotherSeat() {
         show.cluster.ok(new Write.CreateRoom("lobby"));
         Fan fan = show.seat(1, ONE).getFirst();
