@@ -96,8 +96,8 @@ Each is caught. Those of the notice are [listed with it](notice.md#is-each-step-
 | `lease-version` | `BarrierTest.usesNoLeaseThatCarriesAFenceWhichTheBrokerHasNotSeen` |
 | `lease-wait` | `BarrierTest.feedsNoOldFrameToACellThatSubscribesLate` |
 | `listener-age` | `PhoneTest.framesThatWaitBehindAHoleDuringAStallAreNotPlayedLate` |
-| `listener-fence` | `SequencerTest.dropsABrokersFramesAfterItsSuccessorsInThatLaneAlone` |
-| `listener-mark` | `SequencerTest.letsNothingThroughThatIsNotPastTheMark` |
+| `listener-fence` | One in `SequencerTest` |
+| `listener-mark` | One in `SequencerTest` |
 | `lone-voter` | `OneCellTest.givesABrokerThatForgotTheFenceNoLeaseFromTheBridgeThatMissedIt` |
 | `lying-cell` | `LyingCellTest.cannotMakeAnotherCellPlayAFencedSpeaker` |
 | `paused-registry` | `BrokerReplacementTest.deposesNobodyForAHandOffThatThePauseInterrupted` |

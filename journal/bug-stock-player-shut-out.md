@@ -13,7 +13,7 @@ would go to. It now moves past that block once the owner has been unheard for 30
 
 A later test in Chromium found two more causes, with 9 s of silence:
 
-- A standby kept the link on which it had first heard the owner. The mesh forgets that link after 8 s of silence, so after a long cut nothing that the standby said arrived. It now takes the link on which the owner was last heard.
+- A standby kept the link on which it had first heard the owner. The mesh forgets that link after 8 s of silence, so after a long cut nothing that the standby said arrived, and a drain of the owner could hang up on the player. It now takes the link on which the owner was last heard.
 - An owner that had once adopted the cohort took its own successor's marks for a former owner's, and overtook them. It now does so only until the other server has enlisted as its standby.
 
 **Rejected, and not built.** Overtaking at every adoption: it would add a jump of up to 28,000 to each real failover. Now only a takeover in which the owner came and went has that jump.

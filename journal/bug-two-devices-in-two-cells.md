@@ -23,9 +23,10 @@ If a pair still stands after 10 s, which is longer than any lease, it fetches th
 Now only a join without a receipt keeps its token. Ordering devices by their first joins would need that time in the receipt, whose signed form released clients check.
 
 **What is left.** If the seat with the higher generation showed a receipt, both stay. Two cells that reach neither each other nor the registry must both go on taking joins, so both devices hear until the registry is back. No fix can change that.
+An older device that moves into the newer's cell before it has been ended gets the higher generation there, and ends the newer.
 A seat that has failed over lacks its token. The SDK shows it again with its next renewal, within two minutes. A browser, a WHEP player or an SDK before 0.3.0 does not, so if it changes servers before the older seat has been ended, both stay.
 
 **Cost.** Each seat keeps its token: about 290 bytes for a typical one, beside 1 KiB. With two cells or more the leader asks each cell a question every 2 s when idle, and reads up to 8,000 seats a second from each.
 A walk through cells of 200,000 takes 25 s or more, so the older device lasts about a minute there. These figures are calculated; nothing was measured.
 
-**Tests.** `AssignmentTest.replacesADeviceInAnotherCell`, `SecondDeviceTest`, and `SecondDevicesTest` for long lists and cells that lie. `SecondDeviceTest.replacesTheOlderDeviceWithTheRegistryDown` is expected to fail.
+**Tests.** `AssignmentTest.replacesADeviceInAnotherCell`, `SecondDeviceTest`, and `SecondDevicesTest` for long lists and cells that lie. `SecondDeviceTest.replacesTheOlderDeviceWithTheRegistryDown` and `.norDoesOneThatMovesIntoTheNewersCell` are expected to fail.
