@@ -1,4 +1,4 @@
-# Two encoders with one SSRC took the air from each other
+# Two encoders with one SSRC took the air from each other (open)
 
 **Found by.** A model-run test on real processes, which cut the main's node from one broker and the backup's node from the other.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Both are one source to the brokers. Each node heard only the broker that the other did not reach, saw nothing aired there for 200 ms, and took over.
 
-**Fix.** A broker that is still at an earlier encoder's counts is no witness that the present one has stopped. So the room changes once, as it does with two SSRCs.
+**Tried, and undone.** A broker that was still at an earlier encoder's counts was no witness that the present one had stopped. The room then changed once, on real processes too.
+But a test of that fix cut the backup from one broker, let it take over, and killed its node with the other broker. The healthy main stayed off the air until that broker was replaced, where it had taken 0.27 s.
+A node that hears only a lagging broker cannot tell those two cases apart. Encoders with SSRCs of their own have neither fault.
 
-**Cost.** If the backup then stops too while both cuts last, the main stays off the air until its node reaches the other broker.
-
-**Test.** `PausedIngestTest.encodersOfOneSsrcThatEachReachOneBrokerDoNotTakeTurns`.
+**Test.** `PausedIngestTest.encodersOfOneSsrcThatEachReachOneBrokerDoNotTakeTurns`, which is expected to fail.

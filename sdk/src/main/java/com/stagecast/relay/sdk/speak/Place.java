@@ -18,9 +18,6 @@ final class Place {
     /** An application that a broker has turned away asks it again well within this time. */
     private static final long REPLACED_FOR_NS = 1500 * Timing.MS;
 
-    /** An encoder that takes over from another of the same source counts on at least this far above it. */
-    private static final long ANOTHER_RUN_FRAMES = 1 << 15;
-
     private final boolean yields;
     private final Word[] words = {new Word(), new Word()};
     private long base;
@@ -117,12 +114,7 @@ final class Place {
 
     /** {@code pingEveryNs} is the most time that one status can speak for. */
     void onStatus(int lane, SpeakMessage.Status status, boolean isOtherLaneUp, long pingEveryNs, long nowNs) {
-        // A broker that the twin on air does not reach cannot say that it has stopped.
-        boolean lags = aired != null
-                && status.base() == base
-                && status.highest() >= base
-                && status.highest() - base < aired.count() - ANOTHER_RUN_FRAMES;
-        if (status.leased() && !lags) {
+        if (status.leased()) {
             missedNs = status.grant() == 0 ? 0 : missedNs + Math.min(pingEveryNs, Math.max(0, nowNs - watchedUntilNs));
             watchedUntilNs = Math.max(watchedUntilNs, nowNs);
         }
