@@ -20,10 +20,10 @@ The question goes with the next heartbeat and skips the log, so a passing cover 
 
 They still all heard, by covers or by taking seats afresh. A ticket must open any server with no control node, and no single cover or move can be told from a second device. Only the amount can.
 
-**Fix.** Standbys tell the directory how much they have played or made up on request. Its leader adds each takeover and each second holder, and allows a participant half a stream, with a minute's grace for a whole one (`SecondStreams`).
+**Built, and undone.** Standbys tell the directory how much they have played or made up on request. Its leader adds each takeover and each second holder, and allows a participant half a stream, with a minute's grace for a whole one (`SecondStreams`).
 Beyond that the participant is *confined* for about 10 s: every server but its own ends its session and refuses its ticket, unless its own is absent (`Confinements`). Without a directory nobody is confined, so failover asks nobody.
 
-On real processes, two more devices that dialled again whenever they were cut off each got 17% of the frames after 40 s. Before, they got all.
+On real processes, two more devices that dialled again whenever they were cut off each got 17% of the frames after 40 s. Without it, they get all.
 
 | Tried | What happened |
 |---|---|
@@ -33,7 +33,8 @@ On real processes, two more devices that dialled again whenever they were cut of
 
 Ending a long cover, or voiding the ticket, was not built: the device dials again, or is handed the next ticket.
 
-**What is left.** A second device hears for up to a minute, and afterwards in snatches; one that asks for under half of the audio is never stopped. Nor is any while its cell's directory is down or misses a server.
-`aTicketLetsOnlyOneDeviceHear` allows 20 s, which honest phones use too, and is still expected to fail.
+**Why it was undone.** A model-run test on real processes dropped the path from one server after another to honest listeners, for 0.7 s each. After 35 s they were confined. Each failover then cost 760 ms,
+and those who had lost their seat were refused by every server for 11 s. That could be mended, but not the root: an honest listener on a bad path draws the same audio as a second device, and confining it breaks the 500 ms that the brief promises.
+Nor did it close the bug. A second device heard for a minute, one that asked for under half of the audio was never stopped, and nobody was while the directory was down.
 
-**Cost.** A listener whose link needs its standby for over half of the time, for minutes, is without one for about 10 s at a time. A small message with each heartbeat while standbys play on request, and 8 bytes a seat. Not measured.
+**What is left.** Devices that share a ticket all hear, and the participant is listed once. `OneSeatTest.aTicketLetsOnlyOneDeviceHear` is expected to fail.

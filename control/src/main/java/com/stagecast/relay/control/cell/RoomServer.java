@@ -26,7 +26,6 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,7 +58,6 @@ public final class RoomServer implements Machine, CellRecords {
     private final Stewardship stewardship;
     private final Lookout lookout;
     private final FormerHolders formerHolders;
-    private final SecondStreams secondStreams;
     private final TokenFetches tokenFetches;
     private final Map<String, List<At>> replaced = new LinkedHashMap<>();
     private final Map<String, List<At>> contested = new LinkedHashMap<>();
@@ -91,16 +89,10 @@ public final class RoomServer implements Machine, CellRecords {
             }
 
             @Override
-            public void onTakeover(com.stagecast.relay.core.directory.Seat seat) {
-                chargeTakeover(seat);
-            }
-
-            @Override
             public void onRestored(long nextSequence) {
                 uplink.presence().skipTo(nextSequence);
             }
         });
-        secondStreams = new SecondStreams(directory);
         log = opener.open(directory);
         committer = new Committer(env, log);
         lookout = new Lookout(context, mesh, directory);
@@ -145,9 +137,7 @@ public final class RoomServer implements Machine, CellRecords {
             lookout.onRound();
             upkeep.onRound(log.isLeader(), now);
             desk.onRound();
-            boolean oversees = log.isLeader() && isCurrent();
-            send(formerHolders.onRound(now, oversees), DirectoryMessage.Moved::new);
-            secondStreams.onRound(now, oversees).forEach(this::confine);
+            send(formerHolders.onRound(now, log.isLeader() && isCurrent()), DirectoryMessage.Moved::new);
             env.counters().get("directory_listed").set(directory.listedCount());
             env.counters().get("directory_assignments").set(directory.assignmentCount());
             env.counters().get("directory_servers").set(directory.tenures().size());
@@ -271,18 +261,6 @@ public final class RoomServer implements Machine, CellRecords {
                         .toList()));
     }
 
-    /** The new seat can have all that is still in time sent again. */
-    private void chargeTakeover(com.stagecast.relay.core.directory.Seat seat) {
-        if (leads) {
-            secondStreams.charge(seat, Timing.MAX_AGE_NS / Timing.MS, env.nowNs());
-        }
-    }
-
-    private void confine(String server, List<At> seats) {
-        mesh.links(Role.VOICE)
-                .forEach(link -> desk.tell(link, seats, part -> new DirectoryMessage.Confined(server, part)));
-    }
-
     private void tellReplaced(Tenure loser, At winner) {
         replaced.computeIfAbsent(loser.server(), _ -> new ArrayList<>()).add(winner);
     }
@@ -319,8 +297,6 @@ public final class RoomServer implements Machine, CellRecords {
         }
         if (message instanceof DirectoryMessage.TokenPiece piece) {
             tokenFetches.onPiece(piece);
-        } else if (message instanceof DirectoryMessage.Played played) {
-            played.msBySeat().forEach((seat, ms) -> secondStreams.charge(seat, ms, env.nowNs()));
         } else if (log.isLeader()) {
             desk.onMessage(from, message);
         }

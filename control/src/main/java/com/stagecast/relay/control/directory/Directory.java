@@ -63,9 +63,6 @@ public final class Directory implements ReplicatedState {
 
         default void onContested(Tenure claimant, Seat.At bid) {}
 
-        /** A ticket has taken a seat that another server holds. */
-        default void onTakeover(Seat seat) {}
-
         /** A snapshot has taken the place of the events before this one. */
         default void onRestored(long nextSequence) {}
     }
@@ -319,9 +316,6 @@ public final class Directory implements ReplicatedState {
                 watcher.onReplaced(loser, seat.at(after.settled()));
             }
         });
-        if (after.holders().size() > Math.max(1, before.holders().size())) {
-            watcher.onTakeover(seat);
-        }
         if (asked.bid() > before.latest()) {
             after.forEachClaimantBelow(asked.bid(), each -> watcher.onContested(each, seat.at(asked.bid())));
         }

@@ -6,10 +6,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
 
 /**
  * What a cell's directory and its voice servers and bridges say to each other. Any of it may be lost or repeated.
@@ -80,27 +77,6 @@ public sealed interface DirectoryMessage {
     /** Those of some {@link Covers} whose seat no server holds. */
     record Unheld(List<Seat.At> seats) implements DirectoryMessage {}
 
-    /** Standbys of this server have sent these listeners so much audio, at their wish, since the last such message. */
-    record Played(SequencedMap<Seat, Long> msBySeat) implements DirectoryMessage {
-        /** Cuts an account into those that fit a message. */
-        public static List<Played> inParts(Map<Seat, Long> msBySeat) {
-            List<Seat.At> all = msBySeat.entrySet().stream()
-                    .map(each -> each.getKey().at(each.getValue()))
-                    .toList();
-            return DirectoryMessage.inParts(all).stream().map(Played::of).toList();
-        }
-
-        /** On the wire the time takes the place of a generation. */
-        private static Played of(List<Seat.At> written) {
-            SequencedMap<Seat, Long> msBySeat = new LinkedHashMap<>();
-            written.forEach(each -> msBySeat.put(each.seat(), each.generation()));
-            return new Played(msBySeat);
-        }
-    }
-
-    /** For now these participants are to have no session in the cell but at this server, unless that is absent. */
-    record Confined(String server, List<Seat.At> seats) implements DirectoryMessage {}
-
     /** Asks for the token with which a seat of this server was joined, from a byte on. Only the registry is told it. */
     record TokenWanted(long nonce, Seat.At seat, int from) implements DirectoryMessage {}
 
@@ -137,13 +113,6 @@ public sealed interface DirectoryMessage {
             case Moved(List<Seat.At> seats) -> out.u8(12).list(seats, (to, seat) -> seat.write(to));
             case Covers(List<Seat.At> seats) -> out.u8(13).list(seats, (to, seat) -> seat.write(to));
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
-            case Played(SequencedMap<Seat, Long> msBySeat) ->
-                out.u8(17)
-                        .list(
-                                msBySeat.entrySet(),
-                                (to, each) -> each.getKey().at(each.getValue()).write(to));
-            case Confined(String server, List<Seat.At> seats) ->
-                out.u8(18).text(server).list(seats, (to, seat) -> seat.write(to));
             case TokenWanted(long nonce, Seat.At seat, int from) -> {
                 seat.write(out.u8(15).u64(nonce));
                 yield out.varint(from);
@@ -173,8 +142,6 @@ public sealed interface DirectoryMessage {
             case 14 -> new Unheld(in.list(Seat.At::read));
             case 15 -> new TokenWanted(in.u64(), Seat.At.read(in), in.count());
             case 16 -> new TokenPiece(in.u64(), in.bytes());
-            case 17 -> Played.of(in.list(Seat.At::read));
-            case 18 -> new Confined(in.text(), in.list(Seat.At::read));
             default -> throw new MalformedException("unknown directory message");
         };
     }

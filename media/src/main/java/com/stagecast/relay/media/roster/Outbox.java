@@ -54,7 +54,6 @@ final class Outbox {
     private final Map<Long, Long> movedInNsByBatch = new HashMap<>();
 
     private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
-    private final Map<Seat, Long> playedMs = new LinkedHashMap<>(); // likewise
     private final Deque<Batch> unanswered = new ArrayDeque<>();
     private final Map<Long, List<Long>> earlyAnswers = new HashMap<>();
     private final Writer out = new Writer();
@@ -89,8 +88,6 @@ final class Outbox {
 
         void onUnheld(Seat.At covered);
 
-        void onConfined(Seat.At seat, String server);
-
         /** See {@link Claim.Holder#token}. */
         byte[] token(Seat.At seat);
 
@@ -124,10 +121,6 @@ final class Outbox {
         movedInNs.putIfAbsent(seat, env.nowNs());
     }
 
-    void onPlayed(Seat seat, long ms) {
-        playedMs.merge(seat, ms, Long::sum);
-    }
-
     void onCover(Seat.At seat) {
         covers.add(seat);
     }
@@ -149,8 +142,6 @@ final class Outbox {
             case DirectoryMessage.Contested(List<Seat.At> bids) -> bids.forEach(seats::onContested);
             case DirectoryMessage.Moved(List<Seat.At> moved) -> moved.forEach(seats::onMoved);
             case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(seats::onUnheld);
-            case DirectoryMessage.Confined(String server, List<Seat.At> over) ->
-                over.forEach(seat -> seats.onConfined(seat, server));
             case DirectoryMessage.TokenWanted wanted -> from.send(piece(wanted).write(out));
             default -> env.counters().dropped("stale_directory_message").increment();
         }
@@ -174,8 +165,6 @@ final class Outbox {
             mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
             DirectoryMessage.inParts(List.copyOf(covers)).forEach(part -> send(new DirectoryMessage.Covers(part)));
             covers.clear();
-            DirectoryMessage.Played.inParts(playedMs).forEach(this::send);
-            playedMs.clear();
             env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
             env.counters().get("directory_backlog").set(changed.size());
             env.counters().get("directory_claims").set(toldClaimed);

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,6 @@ public final class Roster {
     private final SequencedMap<Claim, Long> leftAtNs = new LinkedHashMap<>();
     private List<Claim> toSign = new ArrayList<>();
     private Consumer<Seat.At> onUnheld = _ -> {};
-    private BiConsumer<Seat.At, String> onConfined = (_, _) -> {};
     private int signing;
     private long fedUntilNs = Long.MAX_VALUE;
 
@@ -105,11 +103,6 @@ public final class Roster {
             @Override
             public void onUnheld(Seat.At covered) {
                 onUnheld.accept(covered);
-            }
-
-            @Override
-            public void onConfined(Seat.At seat, String server) {
-                onConfined.accept(seat, server);
             }
 
             @Override
@@ -187,19 +180,7 @@ public final class Roster {
         }
     }
 
-    /** Tells the directory of audio that a standby has sent at its listener's wish. */
-    public void onPlayed(Seat seat, long playedNs) {
-        if (!isCanary(seat) && playedNs >= Timing.MS) {
-            outbox.onPlayed(seat, playedNs / Timing.MS);
-        }
-    }
-
-    /** Says who hears of those who have had too much of that: see {@link DirectoryMessage.Confined}. */
-    public void setOnConfined(BiConsumer<Seat.At, String> hearer) {
-        onConfined = hearer;
-    }
-
-    /** Says who hears the answer to {@link #checkCover}. */
+    /** Says who hears that answer. */
     public void setOnUnheld(Consumer<Seat.At> hearer) {
         onUnheld = hearer;
     }

@@ -137,8 +137,7 @@ final class Admission {
         }
         pace.share.onStandby();
         Pass pass = shown.pass();
-        boolean isClosed = seats.isFullOfStandbys() || seats.confinements.bars(pass);
-        Reason objection = isClosed ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
+        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
         objection = objection != null ? objection : seats.renewals.objection(shown);
         if (objection != null) {
             refuse(applicant, objection);

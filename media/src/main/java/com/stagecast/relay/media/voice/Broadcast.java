@@ -221,7 +221,6 @@ final class Broadcast {
     private int sendTo(RemoteSeat seat, long from, long to, boolean chained, long nowNs) {
         Wave wave = seat.wave;
         long promiseNs = wave == null || !wave.plays ? 0 : Math.max(1, wave.dueNs - nowNs);
-        seat.seats().confinements.onMadeUp(seat, (to - from) * frameNs);
         long next = from;
         int datagrams = 0;
         do {

@@ -204,7 +204,6 @@ public final class LocalListeners {
         @Override
         public void onCover() {
             if (seat != null) {
-                seats.confinements.onMadeUp(seat, Timing.MAX_AGE_NS); // An edge begins with all that is in time.
                 seats.onCover(seat);
             }
         }

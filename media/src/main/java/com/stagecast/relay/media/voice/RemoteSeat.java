@@ -129,9 +129,6 @@ final class RemoteSeat extends Seat {
     void onRequest(Address from, Request request, long nowNs) {
         boolean played = plays();
         serve(from, request, nowNs);
-        if (played && !plays()) {
-            seats().confinements.settle(this);
-        }
         if (plays() ? !played : request instanceof Request.Resend) {
             seats().onCover(this);
         }

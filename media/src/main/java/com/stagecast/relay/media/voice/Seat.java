@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * counting its standby, and 1 KiB for both besides its token: so a seat holds plain fields, and objects only for what passes.
  */
 abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat {
-    static final long NOT_COVERED = Long.MIN_VALUE;
-
     private static final State[] STATES = State.values();
     private static final byte[] NO_TOKEN = {};
 
@@ -34,9 +32,6 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     byte roundsFed;
 
     long issuedAtMs;
-
-    /** Since when it has played at its listener's wish without the directory being told. */
-    long coveredSinceNs = NOT_COVERED;
 
     /** Whether the present drain has asked it to move. */
     boolean wasAskedToMove;

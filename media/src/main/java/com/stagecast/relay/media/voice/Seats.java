@@ -38,7 +38,6 @@ final class Seats {
 
     final Audiences audiences;
     final Renewals renewals;
-    final Confinements confinements;
 
     private final Env env;
     private final Roster roster;
@@ -54,8 +53,7 @@ final class Seats {
     private int stepsLeft;
     private int roundsToCheckRemovals;
 
-    Seats(Env env, Audiences audiences, Roster roster, Rules rules, Renewals renewals, Confinements confinements) {
-        this.confinements = confinements;
+    Seats(Env env, Audiences audiences, Roster roster, Rules rules, Renewals renewals) {
         this.renewals = renewals;
         this.env = env;
         this.audiences = audiences;
@@ -155,13 +153,11 @@ final class Seats {
         unclaim(seat);
         seat.claim = roster.resume(seat.audience.room, seat.participant, seat.generation, seat);
         setState(seat, Seat.State.SEATED);
-        confinements.settle(seat);
         env.counters().get("takeovers_total").add(weight(seat));
     }
 
     /** A listener has had its standby send it audio, and may have no seat by which it is listed. */
     void onCover(Seat seat) {
-        confinements.onCover(seat);
         if (seat.state() == Seat.State.STANDING_BY && seat.claim == null) {
             roster.checkCover(seat.pass().assignment());
         } else if (seat.state() == Seat.State.STANDING_BY) {
@@ -181,7 +177,6 @@ final class Seats {
             renewals.replacements.add(seat.pass());
         }
         setState(seat, Seat.State.CLOSED);
-        confinements.settle(seat);
         if (seat.claim != null && (reason == null || reason == Reason.DRAINING)) {
             roster.leave(seat.claim);
             seat.claim = null;
@@ -217,7 +212,6 @@ final class Seats {
     /** Visits the next few seats. It is called every {@link #STEP_NS}. */
     void step(long nowNs) {
         deadAir.step(nowNs);
-        confinements.step(nowNs);
         if (roster.standbys().step()) {
             round.stream().filter(seat -> seat.state() == Seat.State.SEATED).forEach(seat -> seat.tend(nowNs));
         }
@@ -263,7 +257,6 @@ final class Seats {
             close(seat, Reason.DRAINING);
         } else {
             tightenDate(seat);
-            confinements.settle(seat);
             seat.tend(nowNs);
             if (seat.state() == Seat.State.STANDING_BY) {
                 listWhilePlaying(seat, nowNs);

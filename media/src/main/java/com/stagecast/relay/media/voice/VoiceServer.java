@@ -51,8 +51,7 @@ public final class VoiceServer implements Machine {
         threadPace = new ThreadPace(pace);
         audiences = new Audiences(env, mesh, fanOut, new Wards(env, absences));
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
-        Confinements confinements = new Confinements(env, context.self().name(), roster, audiences, absences::isAbsent);
-        seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences), confinements);
+        seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences));
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace);
         door = new Door(context, mesh, roster.peers());
         remote = new RemoteListeners(context, mesh.catalog(), admission, seats, pace, roster.standbys(), door);

@@ -13,14 +13,10 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.KnownIssue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients of their own making, which use a ticket to hear where the API does not see them. */
 class OneSeatTest {
@@ -101,76 +97,18 @@ class OneSeatTest {
     @KnownIssue("devices that hear on one ticket")
     void aTicketLetsOnlyOneDeviceHear() {
         List<String> ends = new ArrayList<>();
-
-        cover(sockets.standBy(name(1), tickets.getFirst(), noting(ends)), 20);
-
-        assertThat(ends).as("devices that hear on one ticket").containsAnyOf("end", "closed");
-    }
-
-    @Test
-    void aSecondDeviceIsCutOffWithinAMinute() {
-        List<String> ends = new ArrayList<>();
-        SimSockets.Line second = sockets.standBy(name(1), tickets.getFirst(), noting(ends));
-
-        cover(second, 40);
-
-        assertThat(ends).containsAnyOf("end", "closed");
-        assertThat(listed()).extracting(Read.Listener::server).containsExactly(name(0));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"!cover", "!take"})
-    void devicesThatDialAgainAndAgainAreMostlyRefused(String order) {
-        Deque<SimSockets.Line> devices = new ArrayDeque<>();
-        int served = 0;
-        for (int second = 0; second < 100; second++) {
-            List<String> ends = new ArrayList<>();
-            devices.add(sockets.standBy(name(1 + second % 2), tickets.getFirst(), noting(ends)));
-            cluster.world().runFor(50 * MS);
-            devices.getLast().say(order);
-            cluster.world().runFor(950 * MS);
-            boolean isSecond = servers.stream()
-                            .mapToLong(server -> server.counter("listeners") + server.counter("standbys"))
-                            .sum()
-                    > 1;
-            served += second >= 60 && isSecond ? 1 : 0;
-            if (devices.size() > 2) {
-                devices.remove().close();
-            }
-        }
-
-        assertThat(served).isLessThan(8);
-    }
-
-    @Test
-    void somebodyWhoIsConfinedStillFailsOver() {
-        List<String> ends = new ArrayList<>();
-        SimSockets.Line second = sockets.standBy(name(1), tickets.getFirst(), noting(ends));
-        for (int i = 0; i < 60 && !ends.contains("end"); i++) {
-            cover(second, 1);
-        }
-        assertThat(ends).contains("end");
-
-        cluster.fleet().kill(servers.getFirst().node());
-        cluster.world().runFor(100 * MS);
-        SimSockets.Line next = sockets.standBy(name(2), tickets.getFirst(), device);
-        cluster.world().runFor(50 * MS);
-        next.say("!take");
-        run(10);
-
-        assertThat(listed()).extracting(Read.Listener::server).containsExactly(name(2));
-    }
-
-    private static SimSockets.Events noting(List<String> types) {
-        return new SimSockets.Events() {
+        SimSockets.Line second = sockets.standBy(name(1), tickets.getFirst(), new SimSockets.Events() {
             @Override
             public void onText(SimSockets.Line from, JsonNode message) {
-                types.add(message.path("type").asText());
+                ends.add(message.path("type").asText());
             }
 
             @Override
             public void onAudio(long sequence) {}
-        };
+        });
+        cover(second, 20);
+
+        assertThat(ends).as("devices that hear on one ticket").containsAnyOf("end", "closed");
     }
 
     private void cover(SimSockets.Line standby, int seconds) {
