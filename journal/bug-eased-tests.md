@@ -13,7 +13,7 @@
 | `CellSurveyTest`, a reopened room | It waits for the commit, and no longer for the answer | The old test was wrong. Its brokers do not run, so an answer would be [the bug](bug-ended-room-plays-on.md) that it once was. `EndingTest` checks the answer |
 | The judge's `Listing` | A drill that had stood still excused every wrong read for 10 s | It now excuses only an assignment that is kept and unlisted. One that is gone counts at once |
 | `handoff_gap_ms` | It left out failed cells | Rightly, as `gap_ms` does. But the part of that silence in which no frame was owed then counted nowhere. All of it now counts under `rejoin_s` |
-| Five scenarios' hand-offs | They were given limits of 600 and 900 ms | All have 500 now. In the simulation `many-rooms` leaves 449 ms and `six-cells` 441. The small rooms' holders in `final-with-rooms` now talk on: across regions, one who stops at the call cannot meet 500, and that limit hid the final's own. It has not been run since |
+| Five scenarios' hand-offs | They were given limits of 600 and 900 ms | All have 500 now. In the simulation `many-rooms` leaves 449 ms and `six-cells` 441. `final-with-rooms` is expected to miss it, since its holders stop at the call and are in other regions. It has not been run since |
 | `HandoffSilenceTest` | No limit in its history was eased. One rests on how long an election takes | That time was unchecked, and is now held under 1 s. The fixed 500 ms is beside it, expected to fail |
 | `stale_send_s` | Never eased, but it took every sealed datagram of 110 bytes for audio | So it counted pages of the catalog, and missed small frames altogether. It now goes by the sender's count of datagrams with frames |
 
