@@ -101,13 +101,14 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`BrokerSlotVacant` stayed quiet when all brokers died](bug-all-brokers-dead-no-alert.md)
 - [A broker told all its speakers of a slot's change in one turn](bug-all-speakers-told-in-one-turn.md)
 - [A restore took another cluster's backup](bug-another-clusters-backup.md)
+- [A member that started on another cluster's disk stopped the registry, and overwrote a healthy log](bug-another-clusters-disk.md)
 - [`ApiClient` dropped a base URL's path, and called a write refused that another member held](bug-api-client-path-and-token.md)
 - [A directory took assignments that its heap could not hold](bug-assignments-not-weighed.md)
 - ["Leave the floor" put somebody on air](bug-back-button-opens-microphone.md)
 - [The manual promised a backup for an application that is only silent](bug-backup-and-a-silent-application.md)
 - [A backup of a registry that had lost its records replaced the good one](bug-backup-of-nothing.md)
 - [A backup to a pipe replaced the pipe](bug-backup-replaces-pipe.md)
-- [A bad cell keeps moving the registry's lead](bug-bad-cell-moves-the-leader.md)
+- [A bad cell kept moving the registry's lead](bug-bad-cell-moves-the-leader.md)
 - [Losing one broker put the backup on air](bug-broker-loss-swaps-source.md)
 - [A broker that answered the registry but reached no cell was never replaced](bug-broker-that-reaches-no-cell.md)
 - [A step of a browser's clock cost over a second of audio](bug-browser-clock-step.md)
@@ -124,6 +125,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [The console's dialogs could act on, or speak of, another room](bug-console-ends-the-wrong-room.md)
 - [Five wrong or missing statements in the console](bug-console-says-what-is-not-so.md)
 - [Requests that are costly to parse held up audio, and kept newcomers out](bug-costly-requests-stall-audio.md)
+- [A power cut during `records set-members` left the group without a leader for good](bug-cut-in-a-change-of-members.md)
 - [A log whose end was corrupt or missing passed for whole](bug-cut-log-passes-for-whole.md)
 - [The listeners of a host that was cut from its cell were missing, and no cell was named silent](bug-cut-off-host-taken-for-dead.md)
 - [Listeners of a server that was cut from its directory lost their assignments](bug-cut-off-server-loses-assignments.md)
@@ -133,21 +135,27 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Players that cannot move used up a drain's asks](bug-drain-asks-the-same-players.md)
 - [DTMF was taken for Opus, and padding hid Opus](bug-dtmf-heard-as-audio.md)
 - [Tests that were eased after a failure](bug-eased-tests.md)
+- [A broker whose lane was edited looked well and carried nothing](bug-edited-lane-carries-nothing.md)
 - [After `records restore --empty`, a cluster whose nodes started together never started](bug-empty-restore-never-starts.md)
 - [After `records restore --empty`, room ids and grants were issued again](bug-empty-restore-reuses-ids.md)
 - [After the brokers restarted in a break, an encoder that registered again was not heard](bug-encoder-counts-below-the-marks.md)
 - [A node that was behind took a name for the ended room](bug-ended-room-by-name.md)
 - [The end of a room succeeded while its holder stayed on air](bug-ended-room-plays-on.md)
 - [A wait for audio that never ended was in no histogram](bug-endless-gap-uncounted.md)
+- [A TLS key exported by `openssl pkcs12` stopped its node](bug-exported-key-stops-node.md)
 - [A step of `keys rotate-cluster` that failed was recorded](bug-failed-key-step-is-recorded.md)
 - [A lane with a true delay of 220 ms carries nothing (open)](bug-far-lane-carries-nothing.md)
 - [A few listeners' reports thinned everybody's audio](bug-few-listeners-thin-everybody.md)
+- [A standby left out frames that were still in time](bug-first-burst-not-made-up.md)
+- [After a flood, the simulated registry took a cell's directory for replaced](bug-flood-replaces-a-directory.md)
+- [A forced drain of 0.2.0 got 422 when it was retried after the upgrade](bug-forced-drain-after-upgrade.md)
 - [A place in another cluster's events was not told `missed`](bug-foreign-place-not-missed.md)
 - [A retry applied twice once its key was forgotten](bug-forgotten-key-applies-twice.md)
 - [A frame of no duration threw on every voice server](bug-frame-of-no-duration.md)
 - [A follower's full disk ran the leader out of memory](bug-full-disk-kills-leader.md)
 - [One old disk forked a group that had been grown from one member](bug-grown-group-forks.md)
 - [A hand-off among thousands of speakers stalled both brokers](bug-hand-off-told-to-every-speaker.md)
+- [Listeners of a reopened room were seated in the ended one as a cut healed](bug-healing-cut-seats-in-ended-room.md)
 - [New brokers numbered the holder below the listeners' marks](bug-holder-numbered-too-low.md)
 - [A 413 had no body, and a whole URL as a target got 404](bug-http-refusals.md)
 - [Doors kept sending newcomers to a directory whose disk hung](bug-hung-directory-takes-joins.md)
@@ -159,12 +167,14 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [After a quick change of the cluster key, listeners who lost their server never came back](bug-key-change-strands-listeners.md)
 - [Key files were renamed with no sync of their folder](bug-key-files-not-synced.md)
 - [`keys issue` on a host overwrote its nodes' identities](bug-keys-issue-on-a-host.md)
+- [`remove-node` took the last member of a cell's directory](bug-last-directory-member-removed.md)
 - [A broker that came during a pending grant did not carry the holder](bug-late-broker-carries-no-holder.md)
 - [A process that has stood still plays some frames late (narrowed)](bug-late-frames-after-a-pause.md)
 - [A restored member that came back late overwrote all that was acknowledged since](bug-late-restore-overwrites.md)
 - [One late speaker made a far cell take its brokers for dead](bug-late-speaker-unfeeds-other-rooms.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](bug-leader-and-broker-lost-in-a-hand-off.md)
 - [A new leader led for ever, and took no write](bug-leader-never-ready.md)
+- [`listen --out -` behind a slow reader dropped its last 20 s](bug-listen-drops-its-tail.md)
 - [`listen --out -` left its player behind after a stall](bug-listen-leaves-its-player-behind.md)
 - [A caster whom everybody heard was reported lost](bug-live-speaker-reported-lost.md)
 - [A restore of a group of one onto more members was withdrawn](bug-lone-member-withdraws-restore.md)
@@ -175,20 +185,24 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A lossy machine beside a paused server cost over 500 ms](bug-lossy-machine-and-paused-server.md)
 - [A lost host kept its cell's directory from forgetting anybody](bug-lost-host-stops-sweeps.md)
 - [With two or three cells, one lying cell can get a fenced speaker played in another (open)](bug-lying-cell-among-three.md)
+- [Some of a mass ban got 200 and heard on](bug-mass-removal-heard-on.md)
 - [Anybody could read a node's metrics](bug-metrics-open-to-all.md)
 - [A listener who changed servers through loss was off the list](bug-moving-listener-unlisted.md)
 - [Replacing the authority broke TLS](bug-new-authority-breaks-tls.md)
+- [A room that had got 201 was said not to exist](bug-new-room-said-not-to-exist.md)
 - [Replacing a group's only member began a second, empty group](bug-newcomer-founds-second-group.md)
 - [The eighth `keys rotate-token` wrote a key set that no node starts with](bug-ninth-token-key.md)
 - [A WebSocket listener behind a proxy had no standby](bug-no-standby-behind-a-proxy.md)
 - [OBS could not end its WHIP session](bug-obs-cannot-hang-up.md)
 - [A far phone that had not reached its standby lost over 500 ms](bug-old-hello-dates-a-standby.md)
+- [An older `jwks.json` brought a retired token key back](bug-old-key-set-trusted-again.md)
 - [A replaced speaker came back, took the air and ended its successor](bug-old-speaker-ends-the-new.md)
 - [One wrong wall clock undid removals and cut drains short](bug-one-clock-dates-all.md)
 - [`init` put a small cell's assignments on one disk](bug-one-disk-holds-a-directory.md)
 - [One host with no token could block a node's joins](bug-one-host-blocks-joins.md)
 - [In a cluster of one cell, losing one host froze the floor](bug-one-host-freezes-one-cell.md)
 - [One room's admin could use up the cluster's removals and open calls](bug-one-room-uses-up-the-cluster.md)
+- [Two encoders with one SSRC took the air from each other (open)](bug-one-ssrc-takes-turns.md)
 - [An encoder was taken for the slower twin of another](bug-one-ssrc-two-encoders.md)
 - [One ticket held a seat on every server, and a standby played to somebody who was not listed](bug-one-ticket-many-seats.md)
 - [An overloaded broker dropped the largest room's audio with the small rooms'](bug-overloaded-broker-drops-the-final.md)
@@ -200,7 +214,10 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [The room page showed a speaker whose tab had crashed, and Listen waited for a prompt](bug-page-hides-lost-speaker.md)
 - [The room page said "You are not on air" while the room heard the microphone](bug-page-hides-open-microphone.md)
 - [The tools took a damaged or half-filled disk for a whole one](bug-partial-disks-pass-for-whole.md)
+- [A pause of a listener's thread was taken for a sleep, and cost frames](bug-pause-taken-for-sleep.md)
+- [A paused RTP twin put the backup on air, and played its old audio](bug-paused-twin-airs-the-backup.md)
 - [Every listener pinged a server that had only paused](bug-pings-after-a-pause.md)
+- [A slot's planned move leaves its rooms on one lane for over 500 ms (open)](bug-planned-move-leaves-one-lane.md)
 - [A power cut that saved sectors out of order counted as damage](bug-power-cut-counts-as-damage.md)
 - [The presence recipe dropped listeners who were still there](bug-presence-drops-listeners.md)
 - [Presence lost events without saying `missed`](bug-presence-never-says-missed.md)
@@ -208,19 +225,25 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A read could take over the promised 3 s](bug-read-over-three-seconds.md)
 - [A cell that was removed, and added again on new nodes, never got a directory](bug-readded-cell-never-starts.md)
 - [Many readers of a list made a healthy cell silent](bug-readers-silence-a-cell.md)
+- [A listener who had been let back in ended with REMOVED](bug-readmitted-listener-removed.md)
 - [A restarted broker was ready before it carried its lane](bug-ready-before-carrying.md)
 - [A recovery rolled a running majority back](bug-recover-beside-live-majority.md)
 - [A recovery of five members with two survivors never ended](bug-recover-five-never-starts.md)
 - [A registry with 100,000 rooms never came back from a recovery](bug-recovery-drowns-in-barriers.md)
 - [A restore or a recovery erased every event](bug-recovery-erases-events.md)
+- [On two hosts, the recovery's runbook took every room off the air for good](bug-recovery-keeps-dead-voters.md)
 - [A refused write was applied when repeated under its key](bug-refusal-forgotten.md)
 - [A join that was refused or given up ended the participant's working session](bug-refused-join-ends-a-session.md)
+- [Voice servers waited for frames that both brokers had refused](bug-refused-start-of-a-turn.md)
 - [The registry deposed both of a room's healthy brokers](bug-registry-deposes-both-lanes.md)
+- [A removed listener heard again after its cell had been deaf](bug-removal-forgotten-while-deaf.md)
 - [A refused `remove-cell` had removed half of the cell](bug-remove-cell-half-applied.md)
 - [`remove-node` took the last broker that worked](bug-remove-node-silences-all.md)
 - [A removal got 200 while a cell that could not be heard played on](bug-removed-listener-hears-on.md)
 - [A removed node is trusted until it is revoked](bug-removed-node-still-trusted.md)
+- [A removed WHEP player heard on from its standby](bug-removed-player-hears-its-standby.md)
 - [A repeated webhook post could hold more events, under a new id](bug-repeated-post-changes.md)
+- [A directory that had been replaced, and still ran, took joins and answered for its cell](bug-replaced-directory-returns.md)
 - [A grown group's first member founded a second when its disk was replaced as it ran](bug-replaced-disk-founds-again.md)
 - [An entry that replaced a synced one was acknowledged before its own sync](bug-replaced-entry-acknowledged-early.md)
 - [After a called-off move, a listener ignored that it was replaced](bug-replaced-listener-fights-back.md)
@@ -230,6 +253,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A restore that was run as root left a member that could not start](bug-restore-as-root.md)
 - [A restore gave votes back to cells that had been removed, and silenced every room](bug-restore-brings-back-voters.md)
 - [A restore let removed participants back in, and took any one cell's word for others](bug-restore-forgets-removals.md)
+- [A restore in the operator's own folder reported success](bug-restore-in-the-operators-folder.md)
 - [After a restore, voice servers whose bridges were newer than the backup stayed deaf](bug-restore-strands-voice-servers.md)
 - [Running nodes never found a registry that was restored on other hosts](bug-restored-registry-not-found.md)
 - [`keys retire-tokens` dropped the backend's own key](bug-retire-tokens-drops-backends-key.md)
@@ -239,6 +263,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A backup RTP encoder displaced a healthy one](bug-rtp-backup-displaces-the-caster.md)
 - [An RTP registration did not outlive its node](bug-rtp-registration-lost-in-a-restart.md)
 - [A repeated RTP registration left its first `Location` dead](bug-rtp-repeat-kills-location.md)
+- [A restored RTP registration ended the one that had replaced it](bug-rtp-restore-overtakes-a-request.md)
 - [A rush was refused while seats were free (partly open)](bug-rush-refused-with-seats-free.md)
 - [Closing two clients from each other's events hung the app](bug-sdk-close-deadlock.md)
 - [With its URL's doors down, a short dropout stranded an SDK client](bug-sdk-stuck-on-dead-door.md)
@@ -277,14 +302,17 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [One lost host took both lanes of a tunnelled speaker](bug-tunnels-share-a-host.md)
 - [A restarted twin followed the backup](bug-twin-follows-the-backup.md)
 - [An RTP twin that lost a packet before a pause played the next one again](bug-twin-repeats-a-frame.md)
-- [One participant hears in two cells, and is counted twice (open)](bug-two-devices-in-two-cells.md)
+- [One participant heard in two cells, and was counted twice](bug-two-devices-in-two-cells.md)
 - [Two members of three wait for the third](bug-two-of-three-wait.md)
 - [Two tests of joins passed by their seeds' luck](bug-two-tests-of-luck.md)
 - [Unfinished requests with no token filled a node's memory](bug-unfinished-requests-fill-memory.md)
 - [The unit allowed fewer descriptors than the node allows connections](bug-unit-has-too-few-descriptors.md)
 - [The SDK said that a room had ended when it was merely unknown](bug-unknown-room-said-to-have-ended.md)
 - [Two `up` at once left nodes that `down` could not find](bug-up-twice-orphans-nodes.md)
+- [RTP twins that had waited for the floor played packets twice](bug-waiting-twins-count-apart.md)
 - [One odd answer stopped a webhook for good](bug-webhook-stops-for-good.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](bug-webrtc-without-standby.md)
 - [A repeated DTLS flight stopped ffmpeg's audio](bug-whip-repeat-stops-ffmpeg.md)
+- [A WHIP encoder that kept restarting evicted a waiting RTP registration](bug-whip-restarts-evict-rtp.md)
 - [A registry that had lost every disk began a new catalog beside running nodes](bug-wiped-registry-seeds-afresh.md)
+- [Restoring the wrong backup, and then the right one, let removed participants back in](bug-wrong-backup-drops-removals.md)

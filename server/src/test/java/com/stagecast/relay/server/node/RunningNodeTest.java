@@ -43,6 +43,7 @@ import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -264,6 +265,22 @@ class RunningNodeTest {
             Files.setLastModifiedTime(dir.jwksFile(), FileTime.fromMillis(System.currentTimeMillis()));
             credentials.follow();
             assertThat(credentials.accepts(old, nowMs)).isTrue();
+        }
+    }
+
+    @Test
+    @KnownIssue("a retired key's token")
+    void norDoesOneThatANewNodeStartsWith() throws Exception {
+        String old = token("", Claims.Access.ADMIN);
+        String stale = Files.readString(dir.jwksFile());
+        dir.tokenKeys().rotate();
+        dir.tokenKeys().retire();
+        Files.writeString(dir.jwksFile(), stale);
+
+        try (Credentials credentials = credentialsOf("two")) {
+            assertThat(credentials.accepts(old, System.currentTimeMillis()))
+                    .as("a retired key's token")
+                    .isFalse();
         }
     }
 

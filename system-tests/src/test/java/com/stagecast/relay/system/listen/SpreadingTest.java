@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +78,18 @@ class SpreadingTest {
         assertThat(claims).allMatch(each -> each < orphans / 3);
         assertThat(show.count("takeovers_total")).isEqualTo(orphans);
         assertThat(show.worstGapMs()).isLessThanOrEqualTo(gapMs);
+    }
+
+    @Test
+    @KnownIssue("claims in each 100 ms")
+    void theyAreSpreadOnAServerThatBundlesAndIsNotFullToo() {
+        Show show = showOf(2, 3, 400);
+        show.kill(show.serverOf(show.phones.getFirst()));
+        long orphans = 400 - show.count("listeners");
+
+        assertThat(steps(show, "takeovers_total", 13, 100))
+                .as("claims in each 100 ms")
+                .allMatch(each -> each < orphans / 3);
     }
 
     /** Spreading these too would leave them longer without a standby, for the sake of a server that has time. */
