@@ -26,7 +26,9 @@ Now only a join without a receipt keeps its token. Ordering devices by their fir
 An older device that moves into the newer's cell before it has been ended gets the higher generation there, and ends the newer.
 A seat that has failed over lacks its token. The SDK shows it again with its next renewal, within two minutes. A browser, a WHEP player or an SDK before 0.3.0 does not, so if it changes servers before the older seat has been ended, both stay.
 
-**Cost.** Each seat keeps its token: about 290 bytes for a typical one, beside 1 KiB. With two cells or more the leader asks each cell a question every 2 s when idle, and reads up to 8,000 seats a second from each.
+**Cost.** Each seat keeps its token: a listener's heap rose from 559-591 to 929-930 bytes (`bench fanout --memory --listeners 2000`, 30cfd09b against 1adc92c9, three alternating pairs). With two cells or more the leader asks each cell a question every 2 s when idle, and reads up to 8,000 seats a second from each.
 A walk through cells of 200,000 takes 25 s or more, so the older device lasts about a minute there. These figures are calculated; nothing was measured.
 
 **Tests.** `AssignmentTest.replacesADeviceInAnotherCell`, `SecondDeviceTest`, and `SecondDevicesTest` for long lists and cells that lie. `SecondDeviceTest.replacesTheOlderDeviceWithTheRegistryDown` and `.norDoesOneThatMovesIntoTheNewersCell` are expected to fail.
+
+The same pairs, with all the fixes between those commits, ran two more benchmarks beside that one. A delivery took 2.4-3.0 us of CPU before and 2.6-3.0 after. 200,000 rejoins took 3.9, 4.3 and 10.6 s before (the last on a busy host), and 4.1, 4.4 and 4.8 s after.

@@ -43,6 +43,13 @@ class KnownGapsTest {
         assertThat(phone.gapMs()).as("the gap").isLessThanOrEqualTo(500);
     }
 
+    @Test
+    @KnownIssue("after_stall_gap_ms is")
+    void aPhoneHearsSoonAfterALongStall() throws IOException {
+        assertThat(SeedRun.run(Scenario.parse(read("long-stalls")).withSeed(3)).violations())
+                .isEmpty();
+    }
+
     private static String read(String name) throws IOException {
         return Files.readString(Path.of("../scenarios/failover", name + ".toml"));
     }
