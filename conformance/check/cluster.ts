@@ -72,7 +72,8 @@ export class Cluster {
 
   async create(): Promise<void> {
     const tables = this.nodes.map((node) => {
-      const keys = { ...node, machine: node.name, address: `${this.hosts.ip(node.name)}:${this.port(node.name)}` };
+      const at = (offset: number) => `${this.hosts.ip(node.name)}:${this.port(node.name) + offset}`;
+      const keys = { ...node, machine: node.name, address: at(0), metrics_address: at(1) };
       return ["[[node]]", ...Object.entries(keys).map(([key, value]) => `${key} = ${JSON.stringify(value)}`)].join(
         "\n",
       );
