@@ -274,8 +274,12 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A test that hangs prints its threads and fails. One that cannot be interrupted ends with its module. -->
+          <forkedProcessTimeoutInSeconds>2400</forkedProcessTimeoutInSeconds>
           <properties>
             <configurationParameters>
+              junit.jupiter.execution.timeout.default = 15 m
+              junit.jupiter.execution.timeout.threaddump.enabled = true
               jqwik.database =
               jqwik.reporting.onlyfailures = true
             </configurationParameters>

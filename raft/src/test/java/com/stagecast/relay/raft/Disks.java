@@ -1,7 +1,10 @@
 package com.stagecast.relay.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.stagecast.relay.raft.store.Internals;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +37,20 @@ final class Disks {
                     .filter(file -> file.getFileName().toString().matches(names))
                     .sorted()
                     .toList();
+        }
+    }
+
+    /** The member may be running. False also if a file was renamed meanwhile. */
+    static boolean logHolds(Path directory, String text) {
+        try {
+            for (Path file : files(directory, "log_.*")) {
+                if (Files.readString(file, ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException | UncheckedIOException renamed) {
+            return false;
         }
     }
 

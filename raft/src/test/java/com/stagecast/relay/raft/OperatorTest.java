@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.net.Call;
@@ -21,10 +22,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -392,13 +396,17 @@ class OperatorTest {
             TestMember leader = group.write("first");
             List<Member> old = List.copyOf(group.seeds);
             List<Member> wanted = startNewcomers(group, added, leader, leaving);
-            CountDownLatch logged = new CountDownLatch(1);
+            Set<Fellows> syncing = ConcurrentHashMap.newKeySet();
             for (Member member : old) {
                 TestMember running = group.get(member.name());
-                running.consult(fellows -> running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer));
-                whenItSyncsTheChange(running, logged::countDown);
+                Fellows fellows = fellowsOf(running);
+                running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer);
+                running.onSync = () -> syncing.add(fellows);
             }
-            cutThePowerInAChange(group, wanted, logged);
+            // Ratis may begin to sync the change before it takes it for its own, so neither says that the other is
+            // done.
+            changeMembersUntil(wanted, () -> syncing.stream().anyMatch(fellows -> !fellows.lacks("new0")));
+            group.stopAll();
 
             restartAll(group, old, wanted);
             assertThat(group.write("after").lines()).contains("first");
@@ -411,20 +419,72 @@ class OperatorTest {
             TestMember leader = group.write("first");
             List<Member> old = List.copyOf(group.seeds);
             List<Member> wanted = startNewcomers(group, 1, leader, "follower");
-            Path unsynced = root.resolve("unsynced");
-            Disks.copy(group.disk(leader.name), unsynced);
-            CountDownLatch sent = new CountDownLatch(1);
-            whenItSyncsTheChange(leader, () -> {
+            AtomicBoolean sent = new AtomicBoolean();
+            CompletableFuture<Void> powerIsOff = new CompletableFuture<>();
+            Fellows fellows = fellowsOf(leader);
+            leader.onSync = () -> {
                 LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+                if (!fellows.lacks("new0")) {
+                    sent.set(true);
+                    powerIsOff.join();
+                }
+            };
+            Path unsynced = root.resolve("unsynced");
+            try {
+                changeMembersUntil(wanted, sent::get);
                 leader.cutFrom = _ -> true;
-                sent.countDown();
-            });
-            cutThePowerInAChange(group, wanted, sent);
+                group.othersThan(leader.name).forEach(group::stop);
+                Disks.copy(group.disk(leader.name), unsynced);
+            } finally {
+                powerIsOff.complete(null);
+            }
+            group.stopAll();
             Disks.copy(unsynced, group.disk(leader.name));
 
             restartAll(group, old, wanted);
             assertThat(group.write("after").lines()).contains("first");
         }
+    }
+
+    @Test
+    @KnownIssue("a leader after the power cut")
+    void butNotOneThatLeavesTheChangeOnlyAtAMemberThatIsLeaving() throws Exception {
+        try (TestGroup group = new TestGroup(root.resolve("group"), 2).startAll()) {
+            cutThePowerOnceOnlyALeaverHasTheChange(group);
+
+            assertThat(group.electsSoon()).as("a leader after the power cut").isTrue();
+        }
+    }
+
+    @Test
+    void suchAGroupIsRecovered() throws Exception {
+        try (TestGroup group = new TestGroup(root.resolve("group"), 2).startAll()) {
+            TestMember leader = cutThePowerOnceOnlyALeaverHasTheChange(group);
+            group.stopAll();
+            group.seeds.removeIf(
+                    member -> member.name().startsWith("m") && !member.name().equals(leader.name));
+
+            Reseed.recover(group.disk(leader.name), TestMember.GROUP, false);
+
+            assertThat(group.startAll().write("after").lines()).contains("first");
+        }
+    }
+
+    /** The leader's disk is then put back from an image, and all start again. Returns that leader. */
+    private TestMember cutThePowerOnceOnlyALeaverHasTheChange(TestGroup group) throws IOException {
+        TestMember leader = group.write("first");
+        List<Member> old = List.copyOf(group.seeds);
+        Path leaver = group.disk(group.othersThan(leader.name).getFirst());
+        List<Member> wanted = startNewcomers(group, 1, leader, "follower");
+        Disks.copy(group.disk(leader.name), root.resolve("image"));
+        Fellows fellows = fellowsOf(leader);
+        leader.syncTime = Duration.ofMillis(200);
+        leader.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer);
+        changeMembersUntil(wanted, () -> Disks.logHolds(leaver, "new0"));
+        group.stopAll();
+        Disks.copy(root.resolve("image"), group.disk(leader.name));
+        restartAll(group, old, wanted);
+        return leader;
     }
 
     @Test
@@ -459,25 +519,35 @@ class OperatorTest {
         return wanted;
     }
 
-    private static void whenItSyncsTheChange(TestMember member, Runnable then) {
-        member.consult(fellows -> member.onSync = () -> {
-            if (!fellows.lacks("new0")) {
-                then.run();
-            }
-        });
+    private static Fellows fellowsOf(TestMember member) {
+        CompletableFuture<Fellows> fellows = new CompletableFuture<>();
+        member.consult(fellows::complete);
+        return fellows.join();
     }
 
-    private static void cutThePowerInAChange(TestGroup group, List<Member> wanted, CountDownLatch moment)
-            throws InterruptedException {
+    /** An election fails the command, which is then given again, as an operator would. */
+    private static void changeMembersUntil(List<Member> wanted, BooleanSupplier moment) {
         try (GroupAdmin admin = new GroupAdmin(
                 TestMember.identity(TestMember.CLUSTER_KEY, "operator", TestMember.GROUP), TestMember.GROUP, wanted)) {
-            Thread command = Thread.startVirtualThread(new FutureTask<>(() -> {
-                admin.setMembers();
-                return null;
-            }));
-            moment.await();
-            group.stopAll();
-            command.interrupt();
+            FutureTask<Void> command = new FutureTask<>(() -> {
+                while (true) {
+                    try {
+                        admin.setMembers();
+                        return null;
+                    } catch (IOException refused) {
+                        Thread.sleep(200);
+                        if (moment.getAsBoolean()) {
+                            throw refused;
+                        }
+                    }
+                }
+            });
+            Thread.startVirtualThread(command);
+            try {
+                TestGroup.await("the change to be logged", moment);
+            } finally {
+                command.cancel(true);
+            }
         }
     }
 
