@@ -60,12 +60,10 @@ public record NodeKeys(Path folder) {
         return folder.resolve("renewing");
     }
 
-    /** The certificate that was last issued here, unless there is none or it is damaged. */
-    Optional<Certificate> issued() throws IOException {
+    /** The keys that were last issued here, unless there are none or they are damaged. */
+    Optional<KeySet> issued() throws IOException {
         try {
-            return Files.exists(identityFile())
-                    ? Optional.of(read().used().identity().certificate())
-                    : Optional.empty();
+            return Files.exists(identityFile()) ? Optional.of(read()) : Optional.empty();
         } catch (IllegalArgumentException damaged) {
             return Optional.empty();
         }

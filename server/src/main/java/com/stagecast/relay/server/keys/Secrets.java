@@ -3,6 +3,7 @@ package com.stagecast.relay.server.keys;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.token.Minter;
@@ -82,6 +83,7 @@ public record Secrets(Path folder) {
             if (!Files.exists(keysOf.apply(node.name()).identityFile())) {
                 requireNamesThatTheApiTakes(node.node());
             }
+            requireNoStepLost(history, keysOf.apply(node.name()));
         }
         // Once any node of a cell has keys, its directory counts as founded. So a founder has them first.
         Comparator<NodeConfig> foundersFirst =
@@ -98,6 +100,16 @@ public record Secrets(Path folder) {
                             node.hostNames())) {
                 keys.write(authority.issue(node.name(), node.advertisedIp(), node.hostNames()));
             }
+        }
+    }
+
+    /** Keys from fewer steps would bring back the cluster keys and the identities that the lost steps ended. */
+    private void requireNoStepLost(KeyHistory history, NodeKeys keys) throws IOException {
+        int issued = keys.issued().map(KeySet::serial).orElse(0);
+        if (issued > history.serial()) {
+            throw new IllegalArgumentException(historyFile() + " is missing or old: it has " + history.serial()
+                    + " steps, and " + keys.identityFile() + " was issued after " + issued
+                    + ". Put back its latest copy");
         }
     }
 

@@ -47,6 +47,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyFilesTest {
     @TempDir
@@ -58,6 +60,33 @@ class KeyFilesTest {
     @BeforeEach
     void create() throws IOException {
         dir = ClusterDir.create(folder, at("192.0.2.1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void issuesNothingFromAHistoryThatIsMissingOrOlderThanTheNodesKeys(int stepsKept) throws IOException {
+        NodeConfig node = dir.read().nodes().getFirst();
+        dir.changeKeys(dir.keyHistory()
+                .take(KeyHistory.Step.ADD)
+                .take(KeyHistory.Step.USE)
+                .take(KeyHistory.Step.RETIRE)
+                .revoke(node.name()));
+        String url = dir.relayUrl();
+        Path file = dir.secrets().folder().resolve("cluster.history");
+        List<String> steps = Files.readAllLines(file);
+        Files.delete(file);
+        if (stepsKept > 0) {
+            Files.write(file, steps.subList(0, stepsKept));
+        }
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> dir.issueKeys(false))
+                .withMessageContaining("cluster.history");
+
+        assertThat(dir.keys(node.name()).read(node.node()).serial()).isEqualTo(4);
+        assertThat(dir.relayUrl()).isEqualTo(url);
+        Files.write(file, steps);
+        dir.issueKeys(false);
     }
 
     @Test
@@ -198,7 +227,7 @@ class KeyFilesTest {
         assertThat(RelayUrl.parse(dir.relayUrl()).trust().accepts(stolen))
                 .as("a client's trust in a revoked identity")
                 .isFalse();
-        Certificate renewed = dir.keys("one").issued().orElseThrow();
+        Certificate renewed = dir.keys("one").issued().orElseThrow().used().identity().certificate();
         assertThat(RelayUrl.parse(dir.relayUrl()).trust().accepts(renewed)).isTrue();
     }
 
