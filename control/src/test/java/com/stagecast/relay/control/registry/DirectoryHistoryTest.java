@@ -28,6 +28,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -125,6 +126,35 @@ class DirectoryHistoryTest {
         run(OLD, 0);
 
         assertThat(health()).isEqualTo(ClusterInfo.Health.UP);
+    }
+
+    @Test
+    @KnownIssue("a cell whose directory works")
+    void aMemberThatMakesUpAHistoryAndStopsDoesNotSilenceTheOthers() {
+        letAMemberMakeUpAHistoryAndStop();
+
+        assertThat(health()).as("a cell whose directory works").isEqualTo(ClusterInfo.Health.UP);
+    }
+
+    @Test
+    void theyAreHeardAgainOnceItIsRemoved() {
+        letAMemberMakeUpAHistoryAndStop();
+
+        ok(new Write.RemoveNode(NEW.name()));
+        world.runFor(3 * SECOND);
+
+        assertThat(health()).isEqualTo(ClusterInfo.Health.UP);
+    }
+
+    private void letAMemberMakeUpAHistoryAndStop() {
+        ok(new Write.PutNode(NEW));
+        run(OLD, 0);
+        ((SimProcess) run(NEW, 0).env).kill();
+        world.runFor(20 * SECOND);
+        assertThat(health()).as("before the claim").isEqualTo(ClusterInfo.Health.UP);
+
+        ((SimProcess) run(NEW, 1000).env).kill();
+        world.runFor(20 * SECOND);
     }
 
     private Set<String> leadersHeardWhenTheOldReturns() {
