@@ -99,11 +99,13 @@ class UpDownTest {
                 .isZero();
         assertThat(run("down")).isZero();
         ProcessBuilder up = Jvm.LIGHT.running(Main.class).builder("up", "--dir", folder.toString());
+        Path errors = folder.resolve("up.log");
+        up.redirectError(ProcessBuilder.Redirect.appendTo(errors.toFile()));
 
         Process first = up.start();
         Process second = up.start();
 
-        assertThat(List.of(first.waitFor(), second.waitFor())).containsOnly(0);
+        assertThat(List.of(first.waitFor(), second.waitFor())).as(Files.readString(errors)).containsOnly(0);
         assertThat(run("down")).isZero();
         assertThat(output).contains("Stopped 5 nodes");
     }
