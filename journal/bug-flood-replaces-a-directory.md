@@ -8,8 +8,11 @@
 
 **Fix.** A simulated member that has flooded names its history. Having all do so also passes, but adds a log entry for each cell to every run, and so throws the dice of every seeded test again.
 
-**Left.** By reading, a member that makes up a history and then stops keeps its own cell's directory unheard until it returns or is removed. Other cells are not touched. That was not tried on real processes.
+**Left.** A member that makes up a history and then stops keeps its own cell's directory unheard until it returns or is removed. Other cells are not touched. That shows in simulation. No real member has been seen to do it: it takes a defect or stolen keys.
+
+Others get the very same pings when a directory is recovered on one survivor, which then stops, and the replaced members come back. Those must stay unheard, as `DirectoryHistoryTest.aReplacedDirectoryIsHeardByNobody…` holds them to be.
+So no rule over the claims, such as a majority of the listed members, serves both. A history would have to be signed by the operator, whose secrets are not on the host where `records recover` runs.
 
 **Cost.** None to the relay.
 
-**Test.** That test, unchanged.
+**Test.** That test, unchanged. For what is left, `DirectoryHistoryTest.aMemberThatMakesUpAHistory…`, which is expected to fail, and `theyAreHeardAgainOnceItIsRemoved`.

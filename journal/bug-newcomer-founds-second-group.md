@@ -11,5 +11,6 @@
 **Tried or rejected.** Refusing votes in the gate was not enough, since Ratis elects a lone member without asking for one. Such a newcomer is now told of no group.
 
 **Cost.** One more file in `keys/NODE/`. An only member is replaced in two rounds.
+If that replacement later loses its disk it does not begin afresh, since it cannot tell that from its first start. On real processes a directory's member waited, its log and `records status` asked for a restore, and `restore --empty` had the cell take joins again.
 
 **Test.** `OperatorTest.aNewcomerFoundsNoSecondGroup`, `RestoreTest.marksAsNewcomersOnlyThoseAddedToAGroupThatExisted`.

@@ -8,4 +8,5 @@
 
 **Tried.** [Several ways to start sooner](catalog-at-scale.md), of which some were kept. On five cores the drill is void, since its clients cannot even be seated.
 
-**Still open.** No test shows it, because it takes a clock and a large machine.
+**Still open.** No test shows it, because it takes a clock and a large machine. One that timed real starts would pass on a quick machine, which fails the build, and one that gave a simulated start 6.9 s would only read back its own figure.
+The scenario is the way to see it.
