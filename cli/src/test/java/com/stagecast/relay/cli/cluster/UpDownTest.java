@@ -105,7 +105,9 @@ class UpDownTest {
         Process first = up.start();
         Process second = up.start();
 
-        assertThat(List.of(first.waitFor(), second.waitFor())).as(Files.readString(errors)).containsOnly(0);
+        assertThat(List.of(first.waitFor(), second.waitFor()))
+                .as(Files.readString(errors))
+                .containsOnly(0);
         assertThat(run("down")).isZero();
         assertThat(output).contains("Stopped 5 nodes");
     }

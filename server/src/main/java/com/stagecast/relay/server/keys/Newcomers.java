@@ -41,7 +41,8 @@ public final class Newcomers {
         List<Certificate> issued = new ArrayList<>();
         try (Stream<Path> folders = Files.list(Files.createDirectories(keysFolder))) {
             for (NodeKeys keys : folders.map(NodeKeys::new).toList()) {
-                keys.issued().ifPresent(last -> issued.add(last.used().identity().certificate()));
+                keys.issued()
+                        .ifPresent(last -> issued.add(last.used().identity().certificate()));
             }
         }
         return issued;

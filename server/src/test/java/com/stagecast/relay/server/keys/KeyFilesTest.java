@@ -227,7 +227,8 @@ class KeyFilesTest {
         assertThat(RelayUrl.parse(dir.relayUrl()).trust().accepts(stolen))
                 .as("a client's trust in a revoked identity")
                 .isFalse();
-        Certificate renewed = dir.keys("one").issued().orElseThrow().used().identity().certificate();
+        Certificate renewed =
+                dir.keys("one").issued().orElseThrow().used().identity().certificate();
         assertThat(RelayUrl.parse(dir.relayUrl()).trust().accepts(renewed)).isTrue();
     }
 
