@@ -21,8 +21,11 @@ A test of that fix found that a broker still forgot a speaker who was away while
 **Still open.** A bookmark is of frames. If the successor has not been heard under the present grant and both brokers restart, the old one is heard until the successor is back, which then wins.
 Closing that takes a record in the registry's log for every speaker who connects, with or without the floor, which was not built.
 A new application is refused wrongly, until it is opened again, if one broker numbers it below the last while the other cannot be reached, and either lacks the bookmark. That takes a cluster clock that has gone back, or bases that ran ahead of it.
+The simulation shows it with a clock that goes back a minute and a cut of 3 s. After a cut of 1 s the first hello still arrives, with no base, and all is well.
+The brokers cannot mend it. Let one device reach only broker A, and another only broker B: each broker sees the same whichever came first, except by the clock. That same record in the log would order them.
+A device could tell its age, but its clock stops while it sleeps, so the old one would pass for the new in the commonest case. Neither was built.
 
 **Cost.** A replaced application no longer comes back on air when its successor has gone. An application that has lost both brokers, and must be raised above an encoder that covered for it, waits for the second broker's answer or 300 ms.
 A bookmark is up to 17 bytes longer, on the wire and in the registry's log and snapshot. No release has stored one. Not measured.
 
-**Test.** `ReplacedSourceTest`, of which `orIfBothBrokersRestartedThenToo` is expected to fail.
+**Test.** `ReplacedSourceTest`, of which `orIfBothBrokersRestartedThenToo` is expected to fail. So is `SourcesTest.orIfTheClustersClockWentBackSinceTheLastOneCame`.

@@ -84,9 +84,19 @@ final class Franchise {
                 throw new RefusedException(
                         Problem.CONFLICT,
                         "too few of lane " + lane + "'s other voting bridges are heard to confirm this, so no floor"
-                                + " could change. Repair or remove " + silent.getFirst() + " first");
+                                + " could change. " + remedy(before));
             }
         }
+    }
+
+    /** Where too few are heard in all, the removal of any other would be refused too. */
+    private String remedy(List<String> all) {
+        List<String> silent =
+                all.stream().filter(voter -> !voters.isHeard(voter)).toList();
+        return all.size() - silent.size() >= Voters.blockingSetSize(all)
+                ? "Repair or remove " + silent.getFirst() + " first"
+                : "These are silent: " + String.join(", ", silent) + ". Repair them; or if they are gone for good, take"
+                        + " them out of cluster.toml and run 'records recover' for the registry (docs/storage.md)";
     }
 
     /** A lone voter's change can be confirmed by the lane's brokers instead. */

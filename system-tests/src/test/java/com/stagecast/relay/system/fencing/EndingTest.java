@@ -13,6 +13,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -153,16 +154,31 @@ class EndingTest {
 
     @Test
     void aRemovalOutlastsALongDeafnessThatTurnsToMuteness() {
+        assertThat(framesPlayedWhenDeafnessTurnsToMuteness(stage, 7 * SECOND)).isLessThanOrEqualTo(1);
+    }
+
+    /** Frames and repeats both come every 20 ms, so the cut must end at the right moment between them. */
+    @Test
+    @KnownIssue("frames played after the removal")
+    void norDoesAFrameOvertakeItAsTheCutEnds() {
+        for (int laterMs = 0; laterMs < 20; laterMs += 2) {
+            assertThat(framesPlayedWhenDeafnessTurnsToMuteness(new Stage(3, laterMs), 3 * SECOND + laterMs * MS))
+                    .as("frames played after the removal")
+                    .isZero();
+        }
+    }
+
+    private static int framesPlayedWhenDeafnessTurnsToMuteness(Stage stage, long deafNs) {
         stage.cluster.ok(new Write.AssignCells(ROOM, List.of("cell-1")));
         stage.harm((from, to, _) -> to.startsWith("cell-1-") && from.matches("registry.*|broker.*") ? Harm.LOST : 0);
         stage.cluster.ok(new Write.RemoveParticipant(ROOM, "cell-1"));
-        stage.world.runFor(7 * SECOND);
+        stage.world.runFor(deafNs);
         int heard = stage.heardBy("cell-1").size();
 
         stage.harm((from, to, _) -> from.startsWith("cell-1-") && to.matches("registry.*|broker.*") ? Harm.LOST : 0);
         stage.world.runFor(3 * SECOND);
 
-        assertThat(stage.heardBy("cell-1").size() - heard).isLessThanOrEqualTo(1);
+        return stage.heardBy("cell-1").size() - heard;
     }
 
     @Test

@@ -39,6 +39,23 @@ class VotersTest {
         assertThat(stage.grant("bob")).isLessThan(500 * MS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"cell-2", "cell-3"})
+    void pointsToARecoveryAndNotToAnotherRemovalWhenMostCellsAreGone(String cell) {
+        Stage stage = new Stage(3, 1);
+        stage.cluster.layout().nodes().stream()
+                .filter(node -> node.cell().matches("cell-[23]"))
+                .forEach(node -> stage.kill(node.name()));
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(stage.cluster.call(new Write.RemoveCell(cell)))
+                .isInstanceOfSatisfying(
+                        Answer.Failed.class,
+                        failed -> assertThat(failed.message())
+                                .contains("cell-2-bridge-a1, cell-3-bridge-a1", "records recover")
+                                .doesNotContain("Repair or remove"));
+    }
+
     @Test
     void takesARemovedBridgesWordWhenAnotherHasOnlyJustDied() {
         Stage stage = new Stage(3, 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -126,6 +127,20 @@ class SourcesTest {
         restartTheRestAndThenTheRegistry();
 
         assertANewSourceIsHeard();
+    }
+
+    @Test
+    void aNewDeviceThatAtFirstReachesOnlyARestartedBrokerIsHeard() {
+        assertThat(endOfANewDeviceAfterTheClockWentBack(0)).isNull();
+        assertThat(studio.sourcesSince(0)).isEqualTo("N");
+    }
+
+    @Test
+    @KnownIssue("the new device's end")
+    void orIfTheClustersClockWentBackSinceTheLastOneCame() {
+        assertThat(endOfANewDeviceAfterTheClockWentBack(HOUR_MS / 60))
+                .as("the new device's end")
+                .isNull();
     }
 
     @Test
@@ -347,6 +362,35 @@ class SourcesTest {
         encoder.on = false;
         studio.run(500);
         assertThat(studio.framesOf(encoder.name)).isEqualTo(encoder.sent);
+    }
+
+    /** The last device never had the floor, so no bookmark names it. */
+    private Reason endOfANewDeviceAfterTheClockWentBack(long byMs) {
+        studio.cluster.ok(new Write.GrantFloor("final", "guest"));
+        stepEveryClock(byMs);
+        Studio.App before = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        before.device.kill();
+        stepEveryClock(-byMs);
+        studio.restart(List.of(studio.broker(Lane.A)));
+        studio.run(3000);
+
+        Address other = studio.broker(Lane.B).addressOf(Role.BROKER);
+        Studio.App next = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.lost = (from, to) -> from.equals(next.device.address()) && to.equals(other);
+        studio.run(3000); // until its hello, which had no base, is made anew
+        studio.lost = (_, _) -> false;
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(5000);
+        return next.ended;
+    }
+
+    private void stepEveryClock(long byMs) {
+        studio.cluster
+                .layout()
+                .nodes()
+                .forEach(node -> studio.cluster.node(node.name()).process().stepWallClock(byMs));
+        studio.run(3000);
     }
 
     private void restartTheRestAndThenTheRegistry() {

@@ -1,0 +1,46 @@
+package com.stagecast.relay.system.listen;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.KnownIssue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Newcomers to a cell whose servers read their audio 70 ms late, as on one machine that is short of cores. */
+class LateServerTest {
+    private final Show show = new Show(1, 2, 1);
+
+    @Test
+    void hearWithinASecondIfTheySoonCatchUp() {
+        assertThat(newcomersAfterASecond(100)).allMatch(phone -> phone.played > 0);
+    }
+
+    @Test
+    @KnownIssue("newcomers after a second")
+    void orIfTheyStayLateForThatSecond() {
+        assertThat(newcomersAfterASecond(1000)).as("newcomers after a second").allMatch(phone -> phone.played > 0);
+    }
+
+    private List<Phone> newcomersAfterASecond(long lateForMs) {
+        show.seat(20, 10);
+        List<Address> servers = show.nodes(Role.VOICE, 0).stream()
+                .map(server -> server.process().address())
+                .toList();
+        long untilNs = show.world.nowNs() + (120 + lateForMs) * MS;
+        show.delayNs = (_, to) -> servers.contains(to) && show.world.nowNs() < untilNs ? 70 * MS : MS / 10;
+        show.run(120);
+
+        List<Phone> newcomers = IntStream.range(0, 20)
+                .mapToObj(n -> show.phone(show.token("newcomer" + n), ListenerOptions.DEFAULT, 10))
+                .toList();
+        show.run(1000);
+
+        assertThat(show.count("dropped_total:busy")).as("hellos turned away").isPositive();
+        return newcomers;
+    }
+}
