@@ -41,7 +41,8 @@ Reading the rules against the metrics found another: `log_faults_total` did not 
 `increase()` does not see a series' first value.
 
 Four rules of 0.2.0 were tried later. `RoomOverBitrate`, `GroupWaitsForMember` and `NoReserve` fired as they were, in a run that was ended halfway. Nothing in the tool could fire `CatalogOutgrowsNode`,
-so it now gives the registry the least heap and fills it with rooms. Its first try gave every member the same names, and filled a quarter. With that mended, the step fired the rule by itself; the whole tool has not run since.
+so it now gives the registry the least heap and fills it with rooms. Its first try gave every member the same names, and filled a quarter. With that mended, the step fired the rule by itself.
+In a whole run on five cores it did not: only 1,136 rooms were open when the drill killed the registry, and the other requests were refused at once. They are now retried, and the next run fired every rule but `Bug`.
 
 ## systemd
 
