@@ -26,7 +26,7 @@ test("a stock player decodes speech at three frames a packet, through a hand-off
 
     await cluster.run("floor", "grant", room, "ben");
     await studio.hears(page, "ben");
-    assert.equal((await page.evaluate(() => probe.stockStats())).lost, 0, "the RTP sequence has no hole");
+    await studio.assertNoHole(page, ["cell-2-1", "cell-2-2"]);
     await eventually("the player's report", () => cluster.metric("cell-2-3", /rtcp_reports_total.*received/));
     await eventually("a report to ffmpeg", () => cluster.metric("cell-1-1", /rtcp_reports_total.*sent/));
 

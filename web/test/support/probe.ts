@@ -18,10 +18,10 @@ const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProces
 const TAP = `onrtctransform = ({ transformer }) => {
   const transform = (frame, out) => {
     // A loaded server puts several frames of 20 ms in a packet (RFC 6716, 3.2).
-    const { rtpTimestamp, mimeType } = frame.getMetadata();
+    const { rtpTimestamp, sequenceNumber, mimeType } = frame.getMetadata();
     const [toc, count] = new Uint8Array(frame.data);
     const frames = mimeType === "audio/opus" ? [1, 2, 2, count & 63][toc & 3] : 1;
-    postMessage([rtpTimestamp / 48, frames]);
+    postMessage([rtpTimestamp / 48, frames, sequenceNumber]);
     out.enqueue(frame);
   };
   transformer.readable.pipeThrough(new TransformStream({ transform })).pipeTo(transformer.writable);
@@ -36,6 +36,8 @@ export class Probe {
   packetsMs: number[] = [];
   /** The same for each frame in them. */
   framesMs: number[] = [];
+  /** The RTP sequence number of each of those packets. */
+  sequences: number[] = [];
   decodedAtMs: number[] = [];
   listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
@@ -47,7 +49,8 @@ export class Probe {
     this.#peer = peer;
     const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
     const tap = new Worker(URL.createObjectURL(new Blob([TAP], { type: "text/javascript" })));
-    tap.onmessage = ({ data: [atMs, frames] }) => {
+    tap.onmessage = ({ data: [atMs, frames, sequence] }) => {
+      this.sequences.push(sequence);
       this.packetsMs.push(atMs);
       for (let i = 0; i < frames; i++) this.framesMs.push(atMs + 20 * i);
     };
@@ -62,11 +65,11 @@ export class Probe {
     return new URL(response.headers.get("Location") ?? "", response.url).href;
   }
 
-  async stockStats(): Promise<{ lost: number; concealedMs: number; bufferMs: number }> {
+  async stockStats(): Promise<{ concealedMs: number; bufferMs: number }> {
     const reports = [...((await this.#peer?.getStats())?.values() ?? [])];
     const audio = reports.find((report) => report.type === "inbound-rtp") ?? {};
     const bufferMs = (1000 * audio.jitterBufferDelay) / audio.jitterBufferEmittedCount;
-    return { lost: audio.packetsLost, concealedMs: audio.concealedSamples / 48, bufferMs };
+    return { concealedMs: audio.concealedSamples / 48, bufferMs };
   }
 
   listen(options: Options): void {

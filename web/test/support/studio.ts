@@ -15,6 +15,9 @@ const BEN = "Oh! What a shot. No. No way. He clutches it, unbelievably, with a s
 const SAME_SPEECH = 0.8;
 const RECORDED_WINDOWS = 150;
 
+/** A server that takes a player over shuts the other out with a step in the RTP sequence of more than this. */
+const REPLAY_WINDOW = 1024;
+
 /** A cluster, a browser and two casters' voices. */
 export class Studio {
   #rooms = 0;
@@ -80,5 +83,25 @@ export class Studio {
       return this[who].likeness(loudness) > SAME_SPEECH ? loudness : undefined;
     });
     assert.ok(this[who === "ana" ? "ben" : "ana"].likeness(heard) < SAME_SPEECH, "the voices can be told apart");
+  }
+
+  /**
+   * The stock player has had every RTP packet once and in order. The sequence may leap only if one of these servers
+   * has stood in for its own, as it must after a stall of 40 ms. Chromium's `packetsLost` cannot tell: it overlooks
+   * any leap, and falls by one when a single packet lies between two.
+   */
+  async assertNoHole(page: Page, standbys: string[]): Promise<void> {
+    const sequences = await page.evaluate(() => probe.sequences);
+    const steps = Int16Array.from(sequences.slice(1), (sequence, i) => sequence - (sequences[i] ?? 0));
+    assert.ok(steps.includes(1), "packets have come");
+    assert.deepEqual(
+      [...steps.filter((step) => step !== 1 && step <= REPLAY_WINDOW)],
+      [],
+      "the RTP sequence has no hole",
+    );
+    if (steps.some((step) => step > REPLAY_WINDOW)) {
+      const takeovers = await Promise.all(standbys.map((node) => this.cluster.metric(node, /whep_takeovers_total/)));
+      assert.ok(takeovers.some(Boolean), "the RTP sequence leaps only at a takeover");
+    }
   }
 }
