@@ -60,8 +60,9 @@ final class Credentials implements Tokens, AutoCloseable {
         this.counters = counters;
         tokensDate = Files.getLastModifiedTime(jwks);
         loaded = readFiles();
-        tokens = verifier(Files.isReadable(keyHistory) ? new String(Files.readAllBytes(keyHistory), UTF_8) : "");
         keyring = new Keyring(keys.read(node));
+        // Last of what can fail, since it starts a write that only close() waits for.
+        tokens = verifier(Files.isReadable(keyHistory) ? new String(Files.readAllBytes(keyHistory), UTF_8) : "");
         counters.get("key_serial").set(keyring.current().serial());
         var _ = timer.scheduleWithFixedDelay(this::follow, CHECK_EVERY_S, CHECK_EVERY_S, TimeUnit.SECONDS);
     }

@@ -459,6 +459,23 @@ class RunningNodeTest {
     }
 
     @Test
+    void writesNothingOnceItsKeysAreRefused() throws IOException {
+        Files.writeString(dir.clusterFile(), Files.readString(dir.clusterFile()).replace("west", "east"));
+        CompletableFuture<String> written = new CompletableFuture<>();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Credentials(
+                        dir.read().node("two").node(),
+                        dir.jwksFile(),
+                        dir.tokenKeyHistory("two"),
+                        written::complete,
+                        dir.keys("two"),
+                        new Counters()));
+
+        assertThat(written.completeOnTimeout("nothing", 200, TimeUnit.MILLISECONDS).join()).isEqualTo("nothing");
+    }
+
+    @Test
     void failsWhenTheThreadOfARoleEnds() throws Exception {
         Error shortage = new OutOfMemoryError("no direct memory");
         CompletableFuture<Env> broker = new CompletableFuture<>();
