@@ -1,7 +1,8 @@
 package com.stagecast.relay.raft;
 
+import static com.stagecast.relay.raft.Internals.field;
+
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
@@ -31,11 +32,5 @@ final class Enfranchisement {
         } catch (ReflectiveOperationException e) {
             throw new IOException("this version of Ratis cannot be made to vote", e);
         }
-    }
-
-    private static Object field(Object owner, String name) throws ReflectiveOperationException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field.get(owner);
     }
 }

@@ -177,6 +177,7 @@ final class Engine implements AutoCloseable {
 
     void start() throws IOException {
         server.start();
+        Brakes.detachTrimmer(division);
         termAtStart = info().getCurrentTerm();
     }
 
@@ -463,6 +464,7 @@ final class Engine implements AutoCloseable {
     @Override
     public void close() throws IOException {
         caller.close();
+        Brakes.stopApplying(division);
         server.close();
         // If Ratis had begun to close by itself, that call does not wait for it to let go of the files.
         for (int i = 0; i < CLOSE_POLLS && info().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {

@@ -3,6 +3,9 @@ package com.stagecast.relay.raft;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -15,6 +18,8 @@ import org.apache.ratis.util.FileUtils;
 
 /** Stores a snapshot that a leader sends, a piece at a time. Its caller keeps appends out meanwhile. */
 final class SnapshotIntake {
+    private static final Duration CUT_POLL = Duration.ofMillis(1);
+
     private final Snapshots snapshots;
     private final Acknowledgements acknowledgements;
     private final Impairment impairment;
@@ -79,7 +84,18 @@ final class SnapshotIntake {
         if (snapshotEnd.equals(own)) {
             log.updateCommitIndex(snapshotEnd.getIndex(), snapshotEnd.getTerm(), false);
         } else if (own != null) {
-            log.truncate(snapshotEnd.getIndex()).join();
+            await(log.truncate(snapshotEnd.getIndex()), self);
         }
+    }
+
+    /** A log that closes leaves its queue of disk tasks unfinished, and Ratis then waits for this thread. */
+    private static void await(CompletableFuture<Long> cut, RaftServer.Division self) throws IOException {
+        while (!cut.isDone()) {
+            if (!self.getInfo().isAlive()) {
+                throw new IOException("this member has stopped");
+            }
+            LockSupport.parkNanos(CUT_POLL.toNanos());
+        }
+        cut.join();
     }
 }

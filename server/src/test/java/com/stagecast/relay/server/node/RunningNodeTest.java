@@ -472,7 +472,9 @@ class RunningNodeTest {
                         dir.keys("two"),
                         new Counters()));
 
-        assertThat(written.completeOnTimeout("nothing", 200, TimeUnit.MILLISECONDS).join()).isEqualTo("nothing");
+        assertThat(written.completeOnTimeout("nothing", 200, TimeUnit.MILLISECONDS)
+                        .join())
+                .isEqualTo("nothing");
     }
 
     @Test
