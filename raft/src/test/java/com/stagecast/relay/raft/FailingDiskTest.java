@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Reseed;
 import java.io.File;
@@ -14,12 +15,27 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FailingDiskTest {
     @TempDir
     Path root;
+
+    @Test
+    void aSnapshotThatIsNotNeededIsNoFaultOfAMemberThatHasNone() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.settledLines();
+            group.othersThan("m0").forEach(group::stop);
+            TestGroup.await("it to lead no longer", () -> group.status().stream().noneMatch(Standing::leads));
+
+            try (PlayedLeader leader = new PlayedLeader("m1", group.seeds.getFirst(), 1000)) {
+                assertThat(leader.offerSnapshot(group.status().getFirst().last()))
+                        .isEqualTo(InstallSnapshotResult.ALREADY_INSTALLED);
+            }
+        }
+    }
 
     @Test
     void comesBackFromAPowerCutThatTearsEveryLog() throws IOException {

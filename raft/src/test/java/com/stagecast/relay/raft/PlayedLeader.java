@@ -8,6 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -44,11 +46,7 @@ final class PlayedLeader implements StreamObserver<AppendEntriesReplyProto>, Aut
     CompletableFuture<AppendEntriesReplyProto> append(TermIndex previous, int entries) {
         long call = replies.size();
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(ByteString.copyFromUtf8(name))
-                        .setReplyId(ByteString.copyFromUtf8(follower.name()))
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(TestMember.GROUP.id()))
-                        .setCallId(call))
+                .setServerRequest(envelope(call))
                 .setLeaderTerm(term)
                 .setPreviousLog(previous.toProto());
         for (int i = 1; i <= entries; i++) {
@@ -66,6 +64,27 @@ final class PlayedLeader implements StreamObserver<AppendEntriesReplyProto>, Aut
     /** Returns when the follower has taken in all that was sent, which it does in order. */
     AppendEntriesReplyProto heartbeat(TermIndex previous) {
         return append(previous, 0).join();
+    }
+
+    /** Sends a snapshot of one empty piece. */
+    InstallSnapshotResult offerSnapshot(TermIndex end) throws Exception {
+        var call = RaftServerProtocolServiceGrpc.newBlockingV2Stub(channel).installSnapshot();
+        call.write(InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(envelope(0))
+                .setLeaderTerm(term)
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setTermIndex(end.toProto())
+                        .setDone(true))
+                .build());
+        return call.read().getResult();
+    }
+
+    private RaftRpcRequestProto.Builder envelope(long call) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(name))
+                .setReplyId(ByteString.copyFromUtf8(follower.name()))
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(TestMember.GROUP.id()))
+                .setCallId(call);
     }
 
     @Override

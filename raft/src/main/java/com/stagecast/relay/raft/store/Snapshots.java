@@ -56,6 +56,9 @@ public final class Snapshots {
 
     /** Ratis does not sync a snapshot that it has received. */
     public void sync() throws IOException {
+        if (Files.notExists(folder)) {
+            return; // It had no need of the snapshot, and has none of its own yet.
+        }
         for (Path file : files()) {
             Durable.sync(file);
         }
