@@ -28,7 +28,8 @@ class FailingDiskTest {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             group.settledLines();
             group.othersThan("m0").forEach(group::stop);
-            TestGroup.await("it to lead no longer", () -> group.status().stream().noneMatch(Standing::leads));
+            TestGroup.await(
+                    "it to lead no longer", () -> group.status().stream().noneMatch(Standing::leads));
 
             try (PlayedLeader leader = new PlayedLeader("m1", group.seeds.getFirst(), 1000)) {
                 assertThat(leader.offerSnapshot(group.status().getFirst().last()))

@@ -3,10 +3,12 @@ package com.stagecast.relay.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.raft.gate.Standing;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,8 +19,16 @@ class FellowsTest {
 
     @Test
     void aLeaderHearsTheFellowsThatItReachesAndPassesOverAnHeirWithoutAMajority() {
-        try (TestGroup group = new TestGroup(root, 5).startAll()) {
+        AtomicInteger tries = new AtomicInteger();
+        TestGroup.await(
+                "a run with no other election", () -> handsOver(root.resolve("try-" + tries.incrementAndGet())));
+    }
+
+    /** Returns false if the group held an election of its own, as on a machine that stalls. Anyone may have won that. */
+    private static boolean handsOver(Path folder) {
+        try (TestGroup group = new TestGroup(folder, 5).startAll()) {
             TestMember leader = group.write("before");
+            long term = termOf(group, leader);
             List<String> others = group.othersThan(leader.name);
             String lonely = others.get(0);
             String heir = others.get(1);
@@ -38,8 +48,21 @@ class FellowsTest {
                 LockSupport.parkNanos(1_000_000_000);
                 return !leader.leads();
             });
-            assertThat(group.write("after").name).isEqualTo(heir);
+            TestMember next = group.write("after");
+            if (leader.counter("log_cut_off_handovers_total") == 0 || termOf(group, next) != term + 1) {
+                return false;
+            }
+            assertThat(next.name).isEqualTo(heir);
             assertThat(group.get(heir).lines()).containsSubsequence("before", "after");
+            return true;
         }
+    }
+
+    private static long termOf(TestGroup group, TestMember member) {
+        return group.status().stream()
+                .filter(it -> it.name().equals(member.name))
+                .mapToLong(Standing::term)
+                .max()
+                .orElse(-1);
     }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -176,15 +177,42 @@ final class TestGroup implements AutoCloseable {
     }
 
     GroupAdmin admin() {
+        return admin(seeds);
+    }
+
+    private static GroupAdmin admin(List<Member> file) {
         return new GroupAdmin(
                 TestMember.identity(TestMember.CLUSTER_KEY, "operator", TestMember.GROUP),
                 TestMember.GROUP,
-                List.copyOf(seeds));
+                List.copyOf(file));
     }
 
+    /** An election fails the command, which is then given again, as an operator would. Nothing else excuses a failure. */
     void setMembers() throws IOException, InterruptedException {
-        try (GroupAdmin admin = admin()) {
-            admin.setMembers();
+        long startNs = System.nanoTime();
+        OptionalLong term = leadersTerm();
+        while (true) {
+            try (GroupAdmin admin = admin()) {
+                admin.setMembers();
+                return;
+            } catch (IOException refused) {
+                if ((term.isPresent() && term.equals(leadersTerm()))
+                        || System.nanoTime() - startNs > FOR_EVER.toNanos()) {
+                    throw refused;
+                }
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    /** Asks all that run, since the leader may be a member that the cluster file has dropped. */
+    private OptionalLong leadersTerm() {
+        List<Member> all = running.values().stream().map(it -> it.self).toList();
+        try (GroupAdmin admin = admin(all)) {
+            return admin.status().stream()
+                    .filter(Standing::leads)
+                    .mapToLong(Standing::term)
+                    .max();
         }
     }
 

@@ -35,6 +35,7 @@ final class TestMember implements Impairment, AutoCloseable {
     /** Starts the names of members that were added to a group which existed. */
     static final String NEWCOMER = "new";
 
+    final Member self;
     final String name;
     final RaftMember member;
     final Keyring keys;
@@ -53,6 +54,7 @@ final class TestMember implements Impairment, AutoCloseable {
     private final ReplicatedLog log;
 
     TestMember(Member self, List<Member> seeds, Path path, Setup.Tuning tuning, Predicate<String> cutFrom) {
+        this.self = self;
         this.name = self.name();
         this.cutFrom = cutFrom;
         file = seeds;

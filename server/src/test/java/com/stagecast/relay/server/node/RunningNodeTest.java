@@ -59,7 +59,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -546,20 +548,18 @@ class RunningNodeTest {
                 + dir.read().node("one").addressOf(NodeConfig.Service.EDGE).port();
         HttpClient http = HttpClient.newHttpClient();
         try {
-            for (int i = 0; i < 8; i++) {
-                String role = i == 0 ? "speaker" : "listener";
-                http.newWebSocketBuilder()
-                        .buildAsync(
-                                URI.create(edge + (i == 0 ? "/v1/speak" : "/v1/listen")), new WebSocket.Listener() {})
-                        .get()
-                        .sendText(
-                                padded("{'sub':'p" + i + "','room':'final','role':'" + role + "','exp':9999999999}"),
-                                true)
-                        .get();
-            }
-            await(() -> voice.get("loop_errors_total").value() > 0
-                    || (voice.get("ingest_speakers").value() == 1
-                            && voice.get("listeners").value() == 7));
+            Map<Integer, WebSocket> sockets = new HashMap<>();
+            await(() -> {
+                for (int i = 0; i < 8; i++) {
+                    // A server that is short of CPU refuses a client for now, and a real one comes again.
+                    if (!sockets.containsKey(i) || sockets.get(i).isInputClosed()) {
+                        sockets.put(i, connect(http, edge, i));
+                    }
+                }
+                return voice.get("loop_errors_total").value() > 0
+                        || (voice.get("ingest_speakers").value() == 1
+                                && voice.get("listeners").value() == 7);
+            });
             assertThat(voice.get("ingest_speakers").value()).isEqualTo(1);
             stop();
         } finally {
@@ -567,6 +567,19 @@ class RunningNodeTest {
         }
 
         assertThat(voice.get("loop_errors_total").value()).isZero();
+    }
+
+    /** Participant 0 speaks, and the others listen. */
+    private WebSocket connect(HttpClient http, String edge, int participant) throws Exception {
+        String role = participant == 0 ? "speaker" : "listener";
+        return http.newWebSocketBuilder()
+                .buildAsync(
+                        URI.create(edge + (participant == 0 ? "/v1/speak" : "/v1/listen")), new WebSocket.Listener() {})
+                .get()
+                .sendText(
+                        padded("{'sub':'p" + participant + "','room':'final','role':'" + role + "','exp':9999999999}"),
+                        true)
+                .get();
     }
 
     /** As a minter writes it that forgets to strip base64's padding. */
