@@ -202,7 +202,7 @@ final class RemoteListeners implements Guests {
         }
     }
 
-    private void sayFarewell(Session session, Reason reason) {
+    void sayFarewell(Session session, Reason reason) {
         if (farewells.size() >= MAX_FAREWELLS) {
             farewells.removeFirst();
         }

@@ -172,6 +172,14 @@ final class RemoteSeat extends Seat {
         server.forget(session, reason);
     }
 
+    /** Hellos can overtake each other, so a session that has only just begun may be the one that its listener counts on. */
+    @Override
+    void onRedialled() {
+        if (greeting != null) {
+            server.sayFarewell(session, Reason.UNAVAILABLE);
+        }
+    }
+
     /**
      * Audio waits until the listener has answered, which costs one that is there a round trip and no frame. A crowd that
      * rejoins would otherwise be sent everything twice, until its first pings had got through the jam.

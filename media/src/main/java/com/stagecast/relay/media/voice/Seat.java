@@ -83,6 +83,9 @@ abstract sealed class Seat implements Claim.Holder permits RemoteSeat, LocalSeat
     /** It is closed, and its listener is to be told the reason, if there is one. */
     abstract void onClosed(@Nullable Reason reason);
 
+    /** Another session of its listener is about to take its place. */
+    void onRedialled() {}
+
     /** Its listener should find another seat. */
     abstract void askToMove(boolean leaveCell);
 

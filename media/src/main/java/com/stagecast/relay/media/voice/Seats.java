@@ -311,9 +311,11 @@ final class Seats {
             close(seat, Reason.REPLACED);
             return false;
         }
-        if (other != null) {
-            // An equal generation is the same listener, which has given the older session up.
-            close(other, other.generation < seat.generation ? Reason.REPLACED : null);
+        if (other != null && other.generation < seat.generation) {
+            close(other, Reason.REPLACED);
+        } else if (other != null) { // the same listener, which has given one of the two sessions up
+            other.onRedialled();
+            close(other, null);
         }
         seat.audience.seats.put(seat);
         return true;

@@ -44,10 +44,21 @@ class KnownGapsTest {
     }
 
     @Test
-    @KnownIssue("after_stall_gap_ms is")
-    void aPhoneHearsSoonAfterALongStall() throws IOException {
-        assertThat(SeedRun.run(Scenario.parse(read("long-stalls")).withSeed(3)).violations())
-                .isEmpty();
+    @KnownIssue("the frames played in 40 s")
+    void aPhoneThatGetsNothingFor600MsStillPlays99Percent() {
+        Show show = new Show(1, 2, 1);
+        show.fixBundle(3);
+        Phone phone = show.seat(1, 60).getFirst();
+        phone.loss = 0.05;
+        phone.burstPackets = 2;
+        show.run(10_000);
+
+        show.loses = (_, to, _) -> to.equals(phone.process.address());
+        show.run(600);
+        show.loses = (_, _, _) -> false;
+        show.run(29_400);
+
+        assertThat(phone.played).as("the frames played in 40 s").isGreaterThanOrEqualTo(2000 * 99 / 100);
     }
 
     private static String read(String name) throws IOException {

@@ -9,6 +9,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +120,34 @@ class SpareTest {
         show.run(500);
 
         assertThat(phone.receivedAudio).isBetween(1L, 20L);
+    }
+
+    @Test
+    void aStandbyIsDialledAfreshWhenAHelloThatWasGivenUpArrivesBehindItsSuccessor() {
+        Show show = new Show(1, 2, 1);
+        Phone phone = show.seat(1, 100).getFirst();
+        SimNode standby = show.cluster.node(phone.machine.standby());
+        Map<Long, byte[]> hellos = new LinkedHashMap<>();
+        show.loses = (from, _, datagram) -> {
+            if (from.equals(phone.process.address()) && datagram[0] == Datagram.HELLO) {
+                hellos.put(ByteBuffer.wrap(datagram).getLong(1), datagram);
+                return hellos.size() == 1;
+            }
+            return false;
+        };
+        show.kill(standby);
+        show.cluster.fleet().start(standby.node());
+        for (int step = 0; step < 1000 && hellos.size() < 2; step++) {
+            show.run(10);
+        }
+        assertThat(hellos).hasSize(2);
+
+        show.world.send(phone.process.address(), standby.process().address(), hellos.values().iterator().next());
+        show.run(1000);
+        show.kill(show.serverOf(phone));
+        show.run(3000);
+
+        assertThat(phone.gapMs()).as("the gap").isLessThanOrEqualTo(200);
     }
 
     @Test
