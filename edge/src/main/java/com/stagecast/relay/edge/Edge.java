@@ -66,7 +66,7 @@ public final class Edge implements Signalling.Openers {
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);
-        playback = new Playback(context, voice, webRtc, timers);
+        playback = new Playback(context, voice, webRtc, timers, resources);
         webRtcSocket.start().accept(new Machine() {
             @Override
             public void onDatagram(Address from, Reader datagram) {

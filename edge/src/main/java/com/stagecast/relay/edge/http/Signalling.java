@@ -169,7 +169,7 @@ public final class Signalling {
                             if (resource != null) {
                                 return action.apply(resource);
                             }
-                            String owner = signposts.ownerOf(request.param("name"));
+                            String owner = signposts.urlOfOther(resources.holderOf(request.param("name")));
                             return owner == null
                                     ? Response.text(404, "there is no such session\n")
                                             .now()

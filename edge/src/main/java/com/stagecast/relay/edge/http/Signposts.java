@@ -42,10 +42,16 @@ public final class Signposts {
         return urlOf(self);
     }
 
-    /** The URL of the other node that has this session, for a request that a load balancer has sent astray. */
+    /** The URL of the other node that opened this session, for a request that a load balancer has sent astray. */
     public @Nullable String ownerOf(String session) {
-        Node owner = voice.mesh().catalog().node(Resources.nodeOf(session));
-        return owner == null || owner.name().equals(self.name()) ? null : urlOf(owner);
+        return urlOfOther(Resources.nodeOf(session));
+    }
+
+    /** Null for this node, and for one that is unknown. */
+    @Nullable
+    String urlOfOther(String name) {
+        Node other = voice.mesh().catalog().node(name);
+        return other == null || other.name().equals(self.name()) ? null : urlOf(other);
     }
 
     List<String> all() {

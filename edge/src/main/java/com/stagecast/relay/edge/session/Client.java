@@ -5,15 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Whoever asked for a {@link Session}. It is called on the voice server's thread. */
 public interface Client {
-    /** For a session that somebody asked another server for. */
-    Client NOBODY = new Client() {
-        @Override
-        public void onOpened(Session session, String answer) {}
-
-        @Override
-        public void onEnded(@Nullable Reason reason, int retryMs) {}
-    };
-
     /** The answer is an SDP for a WebRTC client, and empty for any other. */
     void onOpened(Session session, String answer);
 

@@ -13,6 +13,7 @@ public final class Resources {
     private final String node;
     private final Map<String, Resource> byName = new HashMap<>();
     private final Map<Session, Resource> bySession = new HashMap<>();
+    private final Map<String, String> heldElsewhere = new HashMap<>();
 
     /** One session, and the status socket that follows it if there is one. */
     public final class Resource {
@@ -61,6 +62,19 @@ public final class Resources {
         this.node = node;
     }
 
+    /** The node to ask for a session that is not here: the one for which this node stands by, or else the one that opened it. */
+    public String holderOf(String name) {
+        return heldElsewhere.getOrDefault(name, nodeOf(name));
+    }
+
+    public void standBy(String name, String holder) {
+        heldElsewhere.put(name, holder);
+    }
+
+    public void stopStandingBy(String name) {
+        heldElsewhere.remove(name);
+    }
+
     /** The node that a session's name starts with. */
     public static String nodeOf(String name) {
         return name.substring(0, Math.max(0, name.lastIndexOf('.')));
@@ -77,6 +91,31 @@ public final class Resources {
         byName.put(name, resource);
         bySession.put(session, resource);
         return resource;
+    }
+
+    /** The client of a session that this node takes over from another. It keeps its name once it is opened. */
+    public Client inherit(String name, String iceFragment) {
+        return new Client() {
+            private @Nullable Resource resource;
+
+            @Override
+            public void onOpened(Session session, String answer) {
+                resource = add(session, iceFragment, name);
+            }
+
+            @Override
+            public void onEnded(@Nullable Reason reason, int retryMs) {
+                if (resource != null) {
+                    resource.onEnded(reason, retryMs);
+                }
+            }
+        };
+    }
+
+    /** Empty if it has none. */
+    public String nameOf(Session session) {
+        Resource resource = bySession.get(session);
+        return resource == null ? "" : resource.name;
     }
 
     public String newName() {

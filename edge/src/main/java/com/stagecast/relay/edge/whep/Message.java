@@ -5,7 +5,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** What the owner of some players and their standby tell each other. Each starts with the id of a player or a cohort. */
 enum Message {
-    /** Owner: a player will check with you. Its cohort, room, longest packet and ICE credentials follow, and the addresses at which to seek one that is playing already. */
+    /** Owner: a player will check with you. Its cohort, room, longest packet, ICE credentials and session's name follow, and the addresses at which to seek one that is playing already. */
     EXPECT,
     /** Standby: the player has reached me. My claim on the cohort follows, and the player's address once that is proved. */
     SEEN,

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.media.roster.Reservation;
@@ -36,6 +37,7 @@ public final class Playback {
     final WebRtcPort port;
     final Timers timers;
     final Outbox outbox;
+    final Resources resources;
 
     private final Node self;
     private final VoiceServer voice;
@@ -51,7 +53,8 @@ public final class Playback {
     /** A room's players who have the same standby, or none, and take packets as long can be in one cohort. */
     record Placed(long room, @Nullable Reservation standby, long longestUs) {}
 
-    public Playback(NodeContext context, VoiceServer voice, WebRtcPort port, Timers timers) {
+    public Playback(NodeContext context, VoiceServer voice, WebRtcPort port, Timers timers, Resources resources) {
+        this.resources = resources;
         this.env = context.env();
         this.self = context.self();
         this.voice = voice;
@@ -232,6 +235,7 @@ public final class Playback {
 
         void enter() {
             add(player, cohort);
+            player.carryOn();
         }
 
         @Override

@@ -61,13 +61,13 @@ final class Player implements Session, Connection.Events {
         connection = playback.port.accept(offer, this);
     }
 
-    /** Carries on as the owner of what was a ward. Its client has no other way to this server than WebRTC. */
+    /** Carries on as the owner of what was a ward. */
     Player(Playback playback, OwnedCohort cohort, Admission admission, Ward.Estate estate) {
         this.playback = playback;
         this.cohort = cohort;
         this.admission = admission;
-        client = Client.NOBODY;
         connection = estate.connection();
+        client = playback.resources.inherit(estate.name(), connection.ice().credentials().remoteFragment());
         track = estate.track();
         payloadType = track.format.payloadType();
         redType = track.format.redType();
@@ -82,12 +82,17 @@ final class Player implements Session, Connection.Events {
 
     void start(Description offer, Address self) {
         Node standby = cohort.standby;
-        if (standby != null) {
+        List<Address> servers = standby == null ? List.of(self) : List.of(self, standby.address());
+        client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
+        if (standby != null) { // only now has it a name
             expect(List.of());
             connection.ice().hold();
         }
-        List<Address> servers = standby == null ? List.of(self) : List.of(self, standby.address());
-        client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
+    }
+
+    /** Starts one that was a ward. */
+    void carryOn() {
+        client.onOpened(this, "");
     }
 
     void onSeenByStandby(long claim, List<Address> itsPath) {
@@ -237,6 +242,7 @@ final class Player implements Session, Connection.Events {
     private void expect(List<Address> addresses) {
         Writer message = cohort.stream.terms.write(Message.EXPECT.about(id()));
         connection.ice().credentials().write(message);
+        message.text(playback.resources.nameOf(this));
         tellStandby(Message.EXPECT, message.list(addresses, Writer::address));
     }
 

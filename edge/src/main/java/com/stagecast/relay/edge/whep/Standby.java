@@ -71,7 +71,7 @@ final class Standby implements Absences.Watcher {
         }
         Ward ward = wards.get(id);
         boolean taken = switch (kind) {
-            case EXPECT -> expect(from, Cohort.Terms.read(in), IceCredentials.read(in), in.list(Reader::address));
+            case EXPECT -> expect(from, Cohort.Terms.read(in), IceCredentials.read(in), in.text(), in.list(Reader::address));
             case KEYS -> ward != null && ward.onKeys(in);
             default -> {
                 if (ward != null) {
@@ -103,6 +103,7 @@ final class Standby implements Absences.Watcher {
 
     void remove(Ward ward, StandbyCohort cohort) {
         wards.remove(ward.id());
+        playback.resources.stopStandingBy(ward.name);
         env.counters().get("whep_standing_by").set(wards.size());
         cohort.wards.remove(ward);
         if (cohort.wards.isEmpty()) {
@@ -112,7 +113,7 @@ final class Standby implements Absences.Watcher {
     }
 
     /** A server has one part in a cohort at a time, which is what lets the other tell its earlier parts for ended. */
-    private boolean expect(Link owner, Cohort.Terms terms, IceCredentials credentials, List<Address> addresses) {
+    private boolean expect(Link owner, Cohort.Terms terms, IceCredentials credentials, String name, List<Address> addresses) {
         Ward known = wards.get(credentials.id());
         if (known != null) {
             known.onExpected(addresses);
@@ -126,7 +127,8 @@ final class Standby implements Absences.Watcher {
             cohort = new StandbyCohort(env, voice, queue, owner, terms);
             cohorts.put(terms.id(), cohort);
         }
-        Ward ward = new Ward(this, cohort, credentials);
+        Ward ward = new Ward(this, cohort, credentials, name);
+        playback.resources.standBy(name, cohort.owner);
         cohort.wards.add(ward);
         wards.put(ward.id(), ward);
         env.counters().get("whep_standing_by").set(wards.size());

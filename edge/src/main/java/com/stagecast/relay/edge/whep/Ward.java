@@ -15,6 +15,9 @@ final class Ward implements Connection.Events {
     /** An owner that still wants this server asks again well within this. */
     private static final long WAIT_FOR_KEYS_NS = 2 * Player.ENLIST_AGAIN_NS + 5 * Timing.SECOND;
 
+    /** Of its session. */
+    final String name;
+
     private final Standby standby;
     private final StandbyCohort cohort;
     private final Connection connection;
@@ -26,9 +29,10 @@ final class Ward implements Connection.Events {
     private boolean ended;
 
     /** What it takes to become the player's owner. The addresses are those at which the former reached it. */
-    record Estate(Connection connection, Track track, byte[] pass, List<Address> formerPath) {}
+    record Estate(String name, Connection connection, Track track, byte[] pass, List<Address> formerPath) {}
 
-    Ward(Standby standby, StandbyCohort cohort, IceCredentials credentials) {
+    Ward(Standby standby, StandbyCohort cohort, IceCredentials credentials, String name) {
+        this.name = name;
         this.standby = standby;
         this.cohort = cohort;
         connection = standby.port.share(credentials, this);
@@ -131,7 +135,7 @@ final class Ward implements Connection.Events {
         }
         ended = true;
         standby.remove(this, cohort);
-        return new Estate(connection, track, pass, ownersPath);
+        return new Estate(name, connection, track, pass, ownersPath);
     }
 
     @Override

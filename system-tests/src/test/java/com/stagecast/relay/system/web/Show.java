@@ -15,6 +15,7 @@ import com.stagecast.relay.edge.rtp.OpusFrames;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.protocol.env.Address;
@@ -52,10 +53,12 @@ final class Show implements Client {
     final WhepPlayer player;
     final List<Packet> packets = new ArrayList<>();
     Session session;
+    Resources.Resource resource;
     boolean ended;
 
     BooleanSupplier losesAudio = () -> false;
     private final String offerLines;
+    private int sessions;
     String answer;
 
     /** Times are the world's, and the capture is the first frame's. The speakers are their initials. */
@@ -180,12 +183,16 @@ final class Show implements Client {
     @Override
     public void onOpened(Session opened, String text) {
         session = opened;
+        resource = edges.on(owner).resources().add(opened, "", owner.name() + "." + ++sessions);
         answer = text;
     }
 
     @Override
     public void onEnded(Reason reason, int retryMs) {
         ended = true;
+        if (resource != null) {
+            resource.onEnded(reason, retryMs);
+        }
     }
 
     private void onPacket(Address from, long index, RtpHeader header, byte[] payload, boolean accepted) {
