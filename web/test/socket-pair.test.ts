@@ -3,43 +3,7 @@ import { type TestContext, test } from "node:test";
 import { Link } from "../src/link.js";
 import { SocketPair } from "../src/socket-pair.js";
 import { sleep } from "./support/cluster.js";
-
-/** The server's end is the test's. SocketStandbyTest has the real one. */
-class Socket {
-  static opened: Socket[] = [];
-  readonly said: string[] = [];
-  closed = false;
-  onopen: (() => void) | undefined;
-  onclose: (() => void) | undefined;
-  onmessage: ((event: { data: string }) => void) | undefined;
-
-  constructor(readonly url: string) {
-    Socket.opened.push(this);
-  }
-
-  send(text: string): void {
-    this.said.push(text);
-  }
-
-  close(): void {
-    this.closed = true;
-  }
-
-  tell(message: object): void {
-    this.onmessage?.({ data: JSON.stringify(message) });
-  }
-
-  accept(server: string): this {
-    this.onopen?.();
-    this.tell({ type: "status", server, asked: "0", heardMs: 0, sentMs: 0 });
-    this.tell({ type: "beacon" });
-    return this;
-  }
-
-  orders(): string[] {
-    return this.said.filter((text) => text.startsWith("!"));
-  }
-}
+import { Socket } from "./support/socket.js";
 
 function newest(): Socket {
   return Socket.opened.at(-1) ?? assert.fail("no socket was opened");

@@ -1,0 +1,36 @@
+/** The server's end is the test's. SocketStandbyTest has the real one. */
+export class Socket {
+  static opened: Socket[] = [];
+  readonly said: string[] = [];
+  closed = false;
+  onopen: (() => void) | undefined;
+  onclose: (() => void) | undefined;
+  onmessage: ((event: { data: string }) => void) | undefined;
+
+  constructor(readonly url: string) {
+    Socket.opened.push(this);
+  }
+
+  send(text: string): void {
+    this.said.push(text);
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+
+  tell(message: object): void {
+    this.onmessage?.({ data: JSON.stringify(message) });
+  }
+
+  accept(server: string): this {
+    this.onopen?.();
+    this.tell({ type: "status", server, asked: "0", heardMs: 0, sentMs: 0 });
+    this.tell({ type: "beacon" });
+    return this;
+  }
+
+  orders(): string[] {
+    return this.said.filter((text) => text.startsWith("!"));
+  }
+}
