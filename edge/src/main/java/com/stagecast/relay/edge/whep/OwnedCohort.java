@@ -9,6 +9,10 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.protocol.wire.Reason;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +37,7 @@ final class OwnedCohort {
     private final SendQueue queue;
     private final Marks marks;
     private final LocalListeners.Handle watch;
+    private final Map<Player, BooleanSupplier> seatless = new LinkedHashMap<>(); // with whether each is removed
     private @Nullable Long takenUnder;
     private @Nullable Long claim;
     private @Nullable Link link;
@@ -61,8 +66,14 @@ final class OwnedCohort {
         hasNewSession();
     }
 
+    /** It plays on for a while, with no seat for a removal to end. */
+    void onSeatless(Player player, byte[] pass) {
+        seatless.put(player, voice.local().removalOf(pass));
+    }
+
     void remove(Player player) {
         players.remove(player);
+        seatless.remove(player);
         if (placed.standby() != null) {
             placed.standby().release();
         }
@@ -179,5 +190,16 @@ final class OwnedCohort {
     private void onFrame(Frame frame) {
         ageNs = env.nowNs() - frame.captureNs();
         stream.offer(frame, queue.framesPerPacket());
+        if (!seatless.isEmpty()) {
+            env.post(this::endRemoved); // not while the room's watchers are being called
+        }
+    }
+
+    private void endRemoved() {
+        seatless.entrySet().stream()
+                .filter(each -> each.getValue().getAsBoolean())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(player -> player.end(Reason.REMOVED, true));
     }
 }

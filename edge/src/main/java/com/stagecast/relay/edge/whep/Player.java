@@ -209,11 +209,18 @@ final class Player implements Session, Connection.Events {
 
     void onSeatEnded(Reason reason) {
         if (reason == Reason.REPLACED) {
-            playback.timers.after(LINGER_NS, () -> end(reason, false));
+            linger(LINGER_NS, reason);
         } else if (reason == Reason.DRAINING && standbyHasKeys) {
-            playback.timers.after(2 * Standby.TAKE_FOR_GOOD_NS, () -> end(reason, false));
+            linger(2 * Standby.TAKE_FOR_GOOD_NS, reason);
         } else {
             end(reason, true);
+        }
+    }
+
+    private void linger(long forNs, Reason reason) {
+        if (!ended) {
+            cohort.onSeatless(this, admission.pass());
+            playback.timers.after(forNs, () -> end(reason, false));
         }
     }
 
