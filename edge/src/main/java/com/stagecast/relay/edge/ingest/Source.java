@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.speak.Aired;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One encoder's audio on its way to the brokers. */
 public final class Source implements Session, SpeakerEvents {
+    /** An encoder that pauses its transmission in a silence still sends every 400 ms. */
+    private static final long UNHEARD_NS = Timing.SECOND;
+
     private final Env env;
     private final Owner owner;
     private final SpeakerMachine speaker;
@@ -28,6 +32,7 @@ public final class Source implements Session, SpeakerEvents {
     private final boolean plainRtp;
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
+    private long unheardAtNs = Long.MAX_VALUE; // only RTP's way can fail while the status still gets through
     private boolean hasLane;
     private boolean onAir;
     private boolean retired;
@@ -69,6 +74,8 @@ public final class Source implements Session, SpeakerEvents {
     void send(RtpPacket packet) {
         if (durationUs(packet.payload()) > 0) {
             boolean waited = stream.isWaiting();
+            boolean wasUnheard = isUnheard();
+            unheardAtNs = env.nowNs() + UNHEARD_NS;
             stream.offer(packet, speaker.aired(), speaker.missedNs(), this::send);
             if (speaker.grant() == 0) {
                 stream.forgetCounts();
@@ -79,6 +86,8 @@ public final class Source implements Session, SpeakerEvents {
             }
             if (waited != stream.isWaiting()) {
                 onFloor(speaker.grant());
+            } else if (wasUnheard) {
+                owner.client().onChanged();
             }
         } else {
             skip(packet);
@@ -137,7 +146,12 @@ public final class Source implements Session, SpeakerEvents {
     @Override
     public Status status() {
         boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
-        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, hasLane && onAir, hasLane && yielding);
+        boolean reachesRoom = hasLane && onAir && !isUnheard();
+        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding);
+    }
+
+    private boolean isUnheard() {
+        return env.nowNs() >= unheardAtNs;
     }
 
     @Override
