@@ -67,7 +67,7 @@ final class RtpStream {
         if (aired != null && isAnothers(aired)) {
             count = packet.header().indexNear(aired.count());
             renumbered = false;
-            if (isTwin(packet, count, aired)) {
+            if (isTwin(packet, count, aired) || (newest == null && !waiting && resumes(packet, count, aired))) {
                 waiting = false;
             } else {
                 waiting |= aired.stillNs() < STOPPED_NS;
@@ -134,13 +134,30 @@ final class RtpStream {
     }
 
     private static boolean isTwin(RtpPacket packet, long count, Aired aired) {
-        long aheadUs = Opus.microsecondsOf(packet.header().timestamp() - (int) Opus.ticksOf(aired.mediaUs()));
+        long aheadUs = aheadUs(packet, aired);
         long ahead = count - aired.count();
         // Its timestamps have run on while nothing was aired.
         return aheadUs >= -TWINS_APART_US
                 && aheadUs <= TWINS_APART_US + aired.stillNs() / 1000
                 && Long.signum(aheadUs) == Long.signum(ahead)
                 && Math.abs(ahead) * SHORTEST_PACKET_US <= Math.abs(aheadUs);
+    }
+
+    /**
+     * Whether a packet goes on from the one on air, after a pause of any length. A stream that began during the pause has not
+     * seen all of it. The encoder's numbers have either stood still or kept step with its timestamps.
+     */
+    private static boolean resumes(RtpPacket packet, long count, Aired aired) {
+        long aheadUs = aheadUs(packet, aired);
+        long ahead = count - aired.count();
+        return aired.stillNs() >= STOPPED_NS
+                && ahead > 0
+                && aheadUs > 0
+                && (ahead <= REORDERED_PACKETS || Math.abs(aheadUs - ahead * packet.durationUs()) <= TWINS_APART_US);
+    }
+
+    private static long aheadUs(RtpPacket packet, Aired aired) {
+        return Opus.microsecondsOf(packet.header().timestamp() - (int) Opus.ticksOf(aired.mediaUs()));
     }
 
     private static long mediaUsOf(RtpPacket packet) {

@@ -67,6 +67,15 @@ class RtpStreamTest {
     }
 
     @Test
+    void aTwinThatBeginsInAPauseOfTheNumbersTooCountsAlike() {
+        RtpHeader afterPause = new RtpHeader(false, false, 111, 10, 30_000 * 960, 7);
+
+        stream.offer(new RtpPacket(afterPause, new byte[0], 0), aired(9, 1500), 1500 * MS, places::add);
+
+        assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
+    }
+
+    @Test
     void aSourceThatBeginsBehindTheBrokersIsCountedAboveThemFromItsFirstPacket() {
         for (int i = 0; i < 10; i++) {
             stream.offer(packet(i, 20L * i), aired(20_000, 200), 0, places::add);

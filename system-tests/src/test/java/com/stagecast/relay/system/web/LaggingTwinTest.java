@@ -3,6 +3,7 @@ package com.stagecast.relay.system.web;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
@@ -10,13 +11,19 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An RTP encoder sends to two nodes, and its packets take much longer to one of them. */
+/** An RTP encoder sends to two nodes, and its packets take longer to one of them. */
 class LaggingTwinTest {
     @ParameterizedTest
     @ValueSource(ints = {300, 550, 800})
     void theLossOfTheNearerNodeCostsTheLagAndNoFrame(int lagMs) throws IOException {
         Studio studio = new Studio(1);
-        long sinceNs = loseTheNearerNode(studio, lagMs);
+        Studio.Encoder encoder = studio.new Encoder('A', 1, 1234);
+        addTwin(studio, encoder, lagMs);
+        studio.run(3000);
+        long sinceNs = studio.now();
+
+        studio.edges.kill(encoder.node);
+        studio.run(3000);
 
         List<Long> heardUs = studio.mediaTimesUs();
         assertThat(heardUs).isSorted().doesNotHaveDuplicates();
@@ -24,17 +31,31 @@ class LaggingTwinTest {
         assertThat(studio.gapMsSince(sinceNs)).isBetween((long) lagMs, lagMs + 50L);
     }
 
-    private static long loseTheNearerNode(Studio studio, int lagMs) {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 80, 120, 160})
+    void aNodeThatRestartsWhileTheEncoderPausesRepeatsNothing(int laterMs) throws IOException {
+        Studio studio = new Studio(1);
         Studio.Encoder encoder = studio.new Encoder('A', 1, 1234);
-        Studio.Encoder twin = studio.new Encoder('A', 2, 1234, false);
-        Address far = twin.node.address().withPort(twin.node.address().port() + RtpPort.OFFSET);
-        studio.heldNs = to -> to.equals(far) ? lagMs * MS : 0;
-        encoder.alsoSendTo(twin.node);
-        studio.run(3000);
-        long sinceNs = studio.now();
+        Node far = addTwin(studio, encoder, 100);
+        studio.run(1000);
+        encoder.on = false;
+        studio.run(2000);
+        studio.edges.kill(far);
+        studio.edges.start(far);
+        studio.run(3000 + laterMs);
+        int before = studio.mediaTimesUs().size();
 
-        studio.edges.kill(encoder.node);
-        studio.run(3000);
-        return sinceNs;
+        encoder.on = true;
+        studio.run(1000);
+
+        assertThat(studio.mediaTimesUs()).hasSizeGreaterThan(before + 45).doesNotHaveDuplicates();
+    }
+
+    private static Node addTwin(Studio studio, Studio.Encoder encoder, int lagMs) {
+        Node node = studio.new Encoder('A', 2, 1234, false).node;
+        Address port = node.address().withPort(node.address().port() + RtpPort.OFFSET);
+        studio.heldNs = to -> to.equals(port) ? lagMs * MS : 0;
+        encoder.alsoSendTo(node);
+        return node;
     }
 }
