@@ -43,7 +43,9 @@ public final class Whip implements Connection.Events {
     public static void accept(
             Source source, WebRtcPort port, Address self, Description offer, Counters counters, Client client) {
         Connection connection = new Whip(source, port, offer, counters).connection;
-        source.whenEnded(() -> connection.close(true));
+        // A goodbye hangs ffmpeg for good. Without one, it exits when its checks have gone unanswered.
+        boolean takesGoodbye = !offer.isPassive();
+        source.whenEnded(() -> connection.close(takesGoodbye));
         client.onOpened(source, port.answer(offer, connection, List.of(self), OptionalInt.empty()));
     }
 

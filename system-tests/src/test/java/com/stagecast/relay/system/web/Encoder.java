@@ -28,6 +28,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
 
     final SimProcess process;
+    Session session;
     Reason ended;
     boolean deaf;
     long sentBytes;
@@ -36,13 +37,21 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     private final Address server;
     private final IceCredentials ice;
     private final DtlsSession dtls;
+    private final boolean passive;
     private String answer;
     private SrtpKeys keys;
 
     Encoder(Show show, String participant) throws SdpException {
+        this(show, participant, false);
+    }
+
+    /** A passive one insists on being the DTLS server, as ffmpeg does. */
+    Encoder(Show show, String participant, boolean passive) throws SdpException {
+        this.passive = passive;
         // The longest user fragment, which the server's checks must repeat.
         String offer = WhepPlayer.offer(IDENTITY, 1)
                 .replace("recvonly", "sendonly")
+                .replace("actpass", passive ? "passive" : "actpass")
                 .replaceAll("(?<=ice-ufrag:).*", "u".repeat(256));
         String token = show.cluster.token(participant, Show.ROOM, Claims.Access.SPEAKER);
         show.edges.on(show.owner).publish(token, new Description(offer), this);
@@ -61,7 +70,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     }
 
     void shakeHands() throws SdpException {
-        dtls.start(IDENTITY, new Description(answer).fingerprint(), true);
+        dtls.start(IDENTITY, new Description(answer).fingerprint(), !passive);
     }
 
     boolean isSecured() {
@@ -105,7 +114,8 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     }
 
     @Override
-    public void onOpened(Session session, String text) {
+    public void onOpened(Session opened, String text) {
+        session = opened;
         answer = text;
     }
 
