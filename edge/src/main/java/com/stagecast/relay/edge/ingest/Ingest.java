@@ -102,11 +102,23 @@ public final class Ingest {
         timers.after(CONNECT_NS, () -> source.endIfUnconnected(RETRY_MS));
     }
 
+    /** They are in the order of their opening. What the repeats of a registration add goes first. */
+    private static void endOneOf(List<Source> own) {
+        for (int i = 0; i < own.size(); i++) {
+            Source each = own.get(i);
+            if (each.isRetired() || own.subList(0, i).stream().anyMatch(each::repeats)) {
+                each.end(Reason.OVERLOADED, RETRY_MS);
+                return;
+            }
+        }
+        Collections.min(own, Comparator.comparing(Source::isOnAir).thenComparing(Source::isPlainRtp))
+                .end(Reason.REPLACED, 0);
+    }
+
     private void track(Source source) {
         List<Source> own = sources.stream().filter(source::isSameSpeaker).toList();
         if (own.size() == MAX_SOURCES_EACH) {
-            Collections.min(own, Comparator.comparing(Source::isOnAir).thenComparing(Source::isPlainRtp))
-                    .end(Reason.REPLACED, 0);
+            endOneOf(own);
         }
         Counter gauge = env.counters().get("ingest_speakers");
         sources.add(source);

@@ -29,7 +29,7 @@ public final class Source implements Session, SpeakerEvents {
     private final Owner owner;
     private final SpeakerMachine speaker;
     private final List<Runnable> cleanups = new ArrayList<>();
-    private final boolean plainRtp;
+    private final long twins;
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private long unheardAtNs = Long.MAX_VALUE; // only RTP's way can fail while the status still gets through
@@ -55,7 +55,7 @@ public final class Source implements Session, SpeakerEvents {
         this.env = port.env();
         this.owner = owner;
         this.ready = ready;
-        plainRtp = options.source() != 0;
+        twins = options.source();
         speaker = new SpeakerMachine(env, relay, credential.token(), options, this);
         speaker.resume(credential.pass());
         port.start().accept(speaker);
@@ -193,7 +193,17 @@ public final class Source implements Session, SpeakerEvents {
 
     /** Its encoder would not learn of its end, and so would never come back. */
     boolean isPlainRtp() {
-        return plainRtp;
+        return twins != 0;
+    }
+
+    /** Whether a later source of the same packets has taken its place. */
+    boolean isRetired() {
+        return retired;
+    }
+
+    /** Whether it is still on its way to taking that one's place. */
+    boolean repeats(Source earlier) {
+        return ready != null && isPlainRtp() && twins == earlier.twins;
     }
 
     boolean isSameSpeaker(Source other) {
