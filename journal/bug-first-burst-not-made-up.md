@@ -6,7 +6,7 @@
 
 **Fix.** It makes up two bundles and six frames, which is as before at one frame a datagram. The ten phones of that test now miss 6 frames in all where they missed 14, in the mean of 100 throws.
 
-**Left.** 5 throws of 100 still miss. In all that were traced, one burst took everything in one direction or the other for 400 to 600 ms, which no frame outlives. At 200 ms, 1 throw of 121 misses. The test is unchanged.
+**Left.** 5 throws of 100 still miss. In all that were traced, one burst took everything in one direction or the other for 400 to 600 ms, which no frame outlives. At 200 ms, 1 throw of 121 misses. The test is unchanged. `KnownGapsTest.aPhoneThatGetsNothing…` has such a burst, and is expected to fail.
 
 **Tried.** A second copy of each frame from 3% loss on, since a copy often dies in its frame's burst. At 200 ms that saved a fifth of the missed frames for 13% more bytes, and 1 throw of 121 still missed. Not kept.
 

@@ -67,7 +67,8 @@ final class Player implements Session, Connection.Events {
         this.cohort = cohort;
         this.admission = admission;
         connection = estate.connection();
-        client = playback.resources.inherit(estate.name(), connection.ice().credentials().remoteFragment());
+        client = playback.resources.inherit(
+                estate.name(), connection.ice().credentials().remoteFragment());
         track = estate.track();
         payloadType = track.format.payloadType();
         redType = track.format.redType();

@@ -71,7 +71,8 @@ final class Standby implements Absences.Watcher {
         }
         Ward ward = wards.get(id);
         boolean taken = switch (kind) {
-            case EXPECT -> expect(from, Cohort.Terms.read(in), IceCredentials.read(in), in.text(), in.list(Reader::address));
+            case EXPECT ->
+                expect(from, Cohort.Terms.read(in), IceCredentials.read(in), in.text(), in.list(Reader::address));
             case KEYS -> ward != null && ward.onKeys(in);
             default -> {
                 if (ward != null) {
@@ -113,7 +114,8 @@ final class Standby implements Absences.Watcher {
     }
 
     /** A server has one part in a cohort at a time, which is what lets the other tell its earlier parts for ended. */
-    private boolean expect(Link owner, Cohort.Terms terms, IceCredentials credentials, String name, List<Address> addresses) {
+    private boolean expect(
+            Link owner, Cohort.Terms terms, IceCredentials credentials, String name, List<Address> addresses) {
         Ward known = wards.get(credentials.id());
         if (known != null) {
             known.onExpected(addresses);

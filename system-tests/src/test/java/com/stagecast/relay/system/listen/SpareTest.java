@@ -7,10 +7,10 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import java.util.ArrayList;
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,7 +142,10 @@ class SpareTest {
         }
         assertThat(hellos).hasSize(2);
 
-        show.world.send(phone.process.address(), standby.process().address(), hellos.values().iterator().next());
+        show.world.send(
+                phone.process.address(),
+                standby.process().address(),
+                hellos.values().iterator().next());
         show.run(1000);
         show.kill(show.serverOf(phone));
         show.run(3000);

@@ -35,8 +35,7 @@ class SilentEncoderTest {
         encoder.check();
         show.run(10);
         encoder.shakeHands();
-        show.edges.shakeHandsUntil(
-                () -> encoder.isSecured() && show.counter(show.owner, "dtls_handshakes_total") == 2);
+        show.edges.shakeHandsUntil(() -> encoder.isSecured() && show.counter(show.owner, "dtls_handshakes_total") == 2);
         assertThat(encoder.isSecured()).isTrue();
         byte[] filler = new byte[1200]; // it has proved no address, so it is sent only as much as it sends
         filler[0] = 23;

@@ -75,7 +75,9 @@ class WhepDeleteTest {
     private void assertDeletedAt(Node asked) {
         Resources resources = show.edges.on(asked).resources();
         if (resources.find(name) == null) { // a redirect
-            resources = show.edges.on(show.cluster.node(resources.holderOf(name)).node()).resources();
+            resources = show.edges
+                    .on(show.cluster.node(resources.holderOf(name)).node())
+                    .resources();
         }
         assertThat(resources.find(name)).as("the session that is deleted").isNotNull();
 

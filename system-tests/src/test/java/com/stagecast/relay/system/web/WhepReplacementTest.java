@@ -3,9 +3,9 @@ package com.stagecast.relay.system.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
