@@ -56,7 +56,7 @@ test("ffmpeg's speech crosses two cells into a stock player, through a hand-off"
 
   await cluster.run("floor", "grant", room, "ben");
   await studio.hears(page, "ben");
-  await studio.assertNoHole(page, ["cell-2-2", "cell-2-3"]);
+  await studio.assertNoHole(page, ["cell-2-1", "cell-2-2", "cell-2-3"]); // a busy server sends the player on
 
   assert.equal((await fetch(session, { method: "DELETE" })).status, 200);
   assert.equal((await fetch(session, { method: "DELETE" })).status, 404);
