@@ -11,6 +11,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,9 @@ final class RemovalRules {
             throw conflict(bridge.name() + " is the last bridge of its cell that works."
                     + " Repair another, or drain the cell first");
         }
+        if (keepsOpenServer(bridge.cell(), going) && isLast && rolls.mayBeFed(bridge.name())) {
+            throw unknown(bridge.name() + " may be the last bridge of its cell that works", "the cell");
+        }
     }
 
     private void checkDirectory(Node member, List<Node> going, @Nullable List<String> group) {
@@ -98,6 +102,9 @@ final class RemovalRules {
                     member.name() + " is the last member of its cell's directory that works."
                             + " Repair another, make its successor a member with `stagecast records set-members`, or drain the cell first");
         }
+        if (working.isEmpty() && openServers(member.cell(), going).anyMatch(server -> rolls.mayBeFed(server.name()))) {
+            throw unknown(member.name() + " may be the last member of its cell's directory that works", "the cell");
+        }
     }
 
     private boolean runsDirectory(Node node) {
@@ -106,8 +113,12 @@ final class RemovalRules {
     }
 
     private boolean keepsOpenServer(String cell, List<Node> going) {
+        return openServers(cell, going).findAny().isPresent();
+    }
+
+    private Stream<Node> openServers(String cell, List<Node> going) {
         return catalog.nodes(Role.VOICE, cell).stream()
-                .anyMatch(server -> !going.contains(server) && DrainRules.isOpen(catalog, server));
+                .filter(server -> !going.contains(server) && DrainRules.isOpen(catalog, server));
     }
 
     private void checkServer(Node server, ServerReports reports) {
@@ -115,15 +126,19 @@ final class RemovalRules {
             throw conflict(DrainRules.whyOnAir(server) + ", or stop this one");
         }
         if (reports.runsUnseen(server) && DrainRules.isOpen(catalog, server)) {
-            throw new RefusedException(
-                    Problem.UNAVAILABLE,
-                    server.name() + " is running, and its cell's directory does not say who is on it."
-                            + " Try again, or drain it first");
+            throw unknown(server.name() + " may be running, and its cell's directory does not say who is on it", "it");
         }
     }
 
     private boolean isHeard(Node bridge) {
         return voters.isHeard(bridge.name()) || rolls.hears(bridge.name());
+    }
+
+    /** What this member does not hear may be running beyond a cut. */
+    private static RefusedException unknown(String doubt, String toDrain) {
+        return new RefusedException(
+                Problem.UNAVAILABLE,
+                doubt + ". Try again, here or at another member of the registry, or drain " + toDrain + " first");
     }
 
     private static RefusedException conflict(String message) {

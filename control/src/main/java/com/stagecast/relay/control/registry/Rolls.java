@@ -123,9 +123,9 @@ final class Rolls {
         return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
     }
 
-    /** Whether a voice server may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
-    boolean mayBeFed(String server) {
-        return hears(server)
+    /** Whether a node of a cell may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
+    boolean mayBeFed(String node) {
+        return hears(node)
                 || catalog.slots().stream()
                         .map(Slot::lastHolder)
                         .anyMatch(broker -> !broker.isEmpty() && !isCalledBy(broker));

@@ -45,12 +45,12 @@ final class ServerReports {
         return report != null && report.vitals().onAir() > 0;
     }
 
-    /** Whether it is there, with nobody to say who is on it. */
+    /** Whether it may be there, with nobody to say who is on it. */
     boolean runsUnseen(Node server) {
-        return !reports.containsKey(server.name()) && silentCells.contains(server.cell()) && rolls.hears(server.name());
+        return !reports.containsKey(server.name()) && silentCells.contains(server.cell()) && rolls.mayBeFed(server.name());
     }
 
-    /** Whether neither its directory nor its bridges know of it. */
+    /** Whether neither its directory nor its bridges know of it, which a member that hears neither cannot say. */
     boolean isGone(Node server) {
         return !reports.containsKey(server.name()) && !runsUnseen(server);
     }

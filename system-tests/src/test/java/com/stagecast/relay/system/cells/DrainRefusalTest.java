@@ -12,6 +12,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -341,6 +343,45 @@ class DrainRefusalTest {
         assertRefused(removal, "last member", fans);
         show.cluster.ok(drainOf(ONE));
         assertThat(show.cluster.call(removal)).isInstanceOf(Answer.Ok.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOICE", "BRIDGE", "DIRECTORY"})
+    void takesNoCellsLastNodeForDeadAtAMemberThatHearsNeitherItNorTheBrokers(Role role) {
+        show.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE)));
+        List<Node> nodes = show.nodes(role, ONE);
+        show.seat(5, ONE);
+        nodes.stream().skip(1).forEach(show.cluster.fleet()::kill);
+        SimNode member = show.cluster.nodes(Role.REGISTRY).getLast();
+        cutFromBrokersAnd(ONE, member.node());
+
+        var answers = show.send(member, "", new Write.RemoveNode(nodes.getFirst().name()));
+        show.runFor(4 * SECOND);
+
+        assertThat(answers).singleElement().asString().contains("UNAVAILABLE", "another member");
+    }
+
+    @Test
+    void removesTheNodesOfADeadCellThoughABrokerDiedWithIt() {
+        show.rig.nodes().stream()
+                .filter(node -> node.cell().equals(ONE) || (node.has(Role.BROKER) && node.lane() == Lane.B))
+                .forEach(show.cluster.fleet()::kill);
+        show.runFor(8 * SECOND);
+
+        for (Role role : List.of(Role.DIRECTORY, Role.BRIDGE, Role.VOICE)) {
+            assertThat(show.cluster.call(new Write.RemoveNode(show.nodes(role, ONE).getFirst().name())))
+                    .as("its %s", role)
+                    .isInstanceOf(Answer.Ok.class);
+        }
+    }
+
+    private void cutFromBrokersAnd(String cell, Node member) {
+        Set<String> beyond = show.rig.nodes().stream()
+                .filter(node -> node.has(Role.BROKER) || node.cell().equals(cell))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        show.cluster.fleet().impose(member, new Conditions(0, 0, 0, false, false, false, beyond, 0, 0));
+        show.runFor(8 * SECOND);
     }
 
     private void silence(String cell) {
