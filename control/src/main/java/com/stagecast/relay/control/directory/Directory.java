@@ -303,7 +303,8 @@ public final class Directory implements ReplicatedState {
             weight += Weight.ofAssignment(seat.participant());
             // A first join has no session to spare, so it is settled at once, which saves it a second commit.
             Seat.Stake first = asked.held() == 0 ? new Seat.Stake(seat, asked.bid(), 0) : asked;
-            Assignment none = Assignment.unclaimed(first.held());
+            // A ticket may bring back a generation that is below a departure which has been forgotten.
+            Assignment none = Assignment.unclaimed(first.held()).marked(forgottenMark);
             store(seat, none, none.staked(tenure, first));
         }
     }

@@ -109,6 +109,29 @@ class PresenceTest {
         assertThat(roster.present()).as("the roster after the pause").containsExactly("ann");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void takesInAPhoneThatIsBackAfterItsCellHasForgottenALaterDevice(int cells) {
+        show = new Show(Scale.of(cells, 2, 100), 1);
+        List<Roster> roster = List.of(new Roster(show));
+        Fan phone = seat("ann", ONE);
+        phone.phone.pause();
+        show.runFor(10 * SECOND);
+        seat("ann", ONE).leave();
+        show.runFor(75 * SECOND);
+        assertAllHave(roster);
+
+        phone.phone.resume();
+        show.runFor(3 * SECOND);
+        show.assertListsExactly(List.of(phone));
+        assertAllHave(roster, "ann");
+
+        phone.leave();
+        show.runFor(SECOND);
+        assertAllHave(roster);
+        assertThat(roster.getFirst().restarts).isZero();
+    }
+
     @Test
     void keepsThoseWhoCalledOffAMoveToAnotherCell() {
         show = new Show(Scale.of(2, 2, 200), 1);
