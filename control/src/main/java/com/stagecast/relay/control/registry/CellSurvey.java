@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,6 +34,9 @@ import java.util.function.Predicate;
 final class CellSurvey implements Cells {
     static final int MAX_OPEN = 1024;
 
+    /** No room has this id. */
+    private static final long EVERYBODY = 0;
+
     private static final long ASK_AGAIN_NS = 250 * Timing.MS;
     private static final long TIMEOUT_NS = 4 * ASK_AGAIN_NS;
 
@@ -40,6 +44,10 @@ final class CellSurvey implements Cells {
     private final Mesh mesh;
     private final Predicate<String> mayBeFed;
     private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
+
+    /** How many of those count against everybody, or against one room alone. */
+    private final Long2IntOpenHashMap openAgainst = new Long2IntOpenHashMap();
+
     private final Writer out = new Writer();
     private long checkAtNs = Long.MAX_VALUE;
 
@@ -49,6 +57,7 @@ final class CellSurvey implements Cells {
     private final class Survey<R> {
         final long nonce = env.random().nextLong();
         final long deadlineNs;
+        final long against;
         final Map<String, Question<R>> unanswered = new TreeMap<>();
         final Map<Link, ReplyParts> parts = new HashMap<>();
         final Map<Link, Integer> partsAskedFor = new HashMap<>();
@@ -57,7 +66,8 @@ final class CellSurvey implements Cells {
         final Consumer<Replies<R>> done;
         long askAtNs;
 
-        Survey(long latestNs, Consumer<Replies<R>> done) {
+        Survey(long latestNs, long against, Consumer<Replies<R>> done) {
+            this.against = against;
             deadlineNs = Math.min(latestNs, env.nowNs() + TIMEOUT_NS);
             this.done = done;
         }
@@ -99,6 +109,7 @@ final class CellSurvey implements Cells {
         void finishIfOver() {
             if (awaited().isEmpty() || env.nowNs() >= deadlineNs) {
                 open.remove(nonce);
+                openAgainst.computeIfPresent(against, (_, count) -> count == 1 ? null : count - 1);
                 silent.addAll(unanswered.keySet());
                 done.accept(new Replies<>(replies, List.copyOf(silent)));
             }
@@ -114,16 +125,21 @@ final class CellSurvey implements Cells {
 
     /** For a caller who must have its answer by this time, however many rounds of questions that takes. */
     Cells until(long latestNs) {
+        return until(latestNs, EVERYBODY);
+    }
+
+    /** The same for one who may have hundreds of further questions, which then keep out only others of that kind and room. */
+    Cells until(long latestNs, long room) {
         return new Cells() {
             @Override
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
-                checkRoom();
-                start(toEveryCell(questionForCell), latestNs, done);
+                checkRoom(room);
+                start(toEveryCell(questionForCell), latestNs, EVERYBODY, done);
             }
 
             @Override
             public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-                start(questionsByCell, latestNs, done);
+                start(questionsByCell, latestNs, room, done);
             }
         };
     }
@@ -133,8 +149,8 @@ final class CellSurvey implements Cells {
         until(Long.MAX_VALUE).ask(questionForCell, done);
     }
 
-    private void checkRoom() {
-        if (open.size() >= MAX_OPEN) {
+    private void checkRoom(long room) {
+        if (openAgainst.get(EVERYBODY) + (room == EVERYBODY ? 0 : openAgainst.get(room)) >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
         }
     }
@@ -146,7 +162,7 @@ final class CellSurvey implements Cells {
 
     @Override
     public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-        start(questionsByCell, Long.MAX_VALUE, done);
+        start(questionsByCell, Long.MAX_VALUE, EVERYBODY, done);
     }
 
     private <R> Map<String, Question<R>> toEveryCell(Function<String, Question<R>> questionForCell) {
@@ -157,10 +173,11 @@ final class CellSurvey implements Cells {
         return questions;
     }
 
-    private <R> void start(Map<String, Question<R>> questionsByCell, long latestNs, Consumer<Replies<R>> done) {
-        Survey<R> survey = new Survey<>(latestNs, done);
+    private <R> void start(Map<String, Question<R>> questionsByCell, long latestNs, long against, Consumer<Replies<R>> done) {
+        Survey<R> survey = new Survey<>(latestNs, against, done);
         survey.unanswered.putAll(questionsByCell);
         open.put(survey.nonce, survey);
+        openAgainst.addTo(against, 1);
         survey.ask();
         checkAtNs = Math.min(checkAtNs, survey.askAtNs);
         survey.finishIfOver();

@@ -50,7 +50,8 @@ final class Reads {
 
     /** Calls back, now or when the cells have replied, unless it throws {@link RefusedException}. */
     void answer(Read<?> read, long takenNs, String leader, Consumer<Object> done) {
-        Cells cells = survey.until(takenNs + CELLS_ANSWER_WITHIN_NS);
+        long latestNs = takenNs + CELLS_ANSWER_WITHIN_NS;
+        Cells cells = survey.until(latestNs);
         ListenerReads listeners = new ListenerReads(cells);
         switch (read) {
             case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
@@ -63,9 +64,11 @@ final class Reads {
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
             case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), cells, done::accept);
             case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
-            case Read.ListPresence r ->
-                new PresenceRead(cells, room(r.room()).id(), state.events().lastGap(), r.cursor(), done::accept)
+            case Read.ListPresence r -> {
+                long id = room(r.room()).id();
+                new PresenceRead(survey.until(latestNs, id), id, state.events().lastGap(), r.cursor(), done::accept)
                         .start();
+            }
             case Read.GetCluster _ -> describeCluster(cells, leader, done);
         }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
@@ -68,6 +69,30 @@ class SlowReadTest {
                                 .value()
                                 .silentCells()))
                 .allMatch(List::isEmpty);
+    }
+
+    @Test
+    void readersWhoAreBehindWithOneRoomsPresenceGetNoOtherReadRefused() {
+        Show show = new Show(Scale.of(3, 2, 200), 1);
+        show.cluster.ok(new Write.CreateRoom("small"));
+        String cursor = show.cluster.ok(new Read.ListPresence(ROOM, "")).cursor();
+        for (int i = 0; i < 200; i++) {
+            show.join("a-long-name-".repeat(10) + i, ListenerOptions.DEFAULT);
+        }
+        show.runFor(2 * SECOND);
+        SimNode member = show.cluster.nodes(Role.REGISTRY).getFirst();
+        show.cluster.fleet().impose(member.node(), new Conditions(0, 0, 200 * MS, false, false, false, Set.of(), 0, 0));
+        List<List<? extends Answer<?>>> answers = new ArrayList<>();
+
+        for (int i = 0; i < 100; i++) {
+            show.send(member, "", new Read.ListPresence(ROOM, cursor));
+            answers.add(show.send(member, "", new Read.GetCounts("small")));
+            answers.add(show.send(member, "", new Read.ListPresence("small", "")));
+            show.runFor(10 * MS);
+        }
+        show.runFor(3 * SECOND);
+
+        assertThat(answers.stream().map(List::getFirst).filter(Answer.Failed.class::isInstance)).isEmpty();
     }
 
     /** Its links stay up, so it is waited for. */
