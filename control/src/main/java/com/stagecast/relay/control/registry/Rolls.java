@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the brokers' {@link Census} says. Every member hears them, so a new leader has them at hand. A speaker is lost
- * only when each broker of their room goes on calling the roll without them, never because the calls have stopped.
+ * only when each broker of their room goes on calling the roll without them, never because the calls have stopped
+ * or parts of them are lost.
  */
 final class Rolls {
     /** With each roll call. The rest wait for the next, so that a crowd of speakers holds up no caller's write. */
@@ -45,7 +46,7 @@ final class Rolls {
     private long tendAtNs;
 
     /** A broker's unbroken run of calls, in which it has named everybody by {@code completeAtNs}. */
-    private record Run(long completeAtNs, long lastNs) {}
+    private record Run(long completeAtNs, long lastNs, WholeCalls whole) {}
 
     /** A room's holder at one broker. */
     private record Stay(long sinceNs, long untilNs) {}
@@ -76,10 +77,13 @@ final class Rolls {
         long nowNs = env.nowNs();
         Census.read(in, new Census.Hearer() {
             @Override
-            public void onCall(int longestWait) {
-                Run run = runs.get(from.node());
-                long completeAtNs = run != null && isCurrent(run) ? run.completeAtNs() : after(nowNs, longestWait);
-                runs.put(from.node(), new Run(completeAtNs, nowNs));
+            public void onCall(Census.Part part) {
+                Run before = runs.get(from.node());
+                Run run = before != null && isCurrent(before)
+                        ? new Run(before.completeAtNs(), nowNs, before.whole())
+                        : new Run(after(nowNs, part.longestWait()), nowNs, new WholeCalls());
+                run.whole().onPart(part, nowNs);
+                runs.put(from.node(), run);
             }
 
             @Override
@@ -159,7 +163,11 @@ final class Rolls {
 
     /** Whether this member would know if one of the room's speakers came or went. */
     boolean oversees(Room room) {
-        return env.nowNs() < after(calledUntilNs(room), 1);
+        return oversees(room, false);
+    }
+
+    private boolean oversees(Room room, boolean onlyItsHolder) {
+        return env.nowNs() < after(calledUntilNs(room, onlyItsHolder), 1);
     }
 
     Read.Air air(Room room) {
@@ -170,7 +178,7 @@ final class Rolls {
         if (holder != null && env.nowNs() < holder.untilNs()) {
             return env.nowNs() < holder.speakingUntilNs() ? Read.Air.ON_AIR : Read.Air.SILENT;
         }
-        return oversees(room) ? Read.Air.LOST : Read.Air.UNKNOWN;
+        return oversees(room, true) ? Read.Air.LOST : Read.Air.UNKNOWN;
     }
 
     /** Of a room that is on air, and otherwise 0. */
@@ -210,23 +218,27 @@ final class Rolls {
 
     private boolean isOver(Map.Entry<Speaker, Sighting> sighting) {
         Room room = catalog.room(sighting.getKey().room());
-        return room == null || sighting.getValue().untilNs() < calledUntilNs(room);
+        return room == null || sighting.getValue().untilNs() < calledUntilNs(room, holds(room, sighting.getKey()));
     }
 
     private boolean isOverseen(Speaker speaker) {
         Room room = catalog.room(speaker.room());
-        return room != null && oversees(room);
+        return room != null && oversees(room, holds(room, speaker));
     }
 
-    /** Until when all who may be carrying the room have called, each for long enough to name everybody. */
-    private long calledUntilNs(Room room) {
+    private static boolean holds(Room room, Speaker speaker) {
+        return room.floor().isHeldBy(speaker.participant());
+    }
+
+    /** Until when all who may be carrying the room have been heard in full, each for long enough to name everybody. */
+    private long calledUntilNs(Room room, boolean onlyItsHolder) {
         long untilNs = Long.MAX_VALUE;
         for (Lane lane : Lane.values()) {
             Slot slot = catalog.slot(room.slot(lane));
             if (slot != null && !slot.lastHolder().isEmpty()) {
                 Run run = runs.get(slot.lastHolder());
                 untilNs = Math.min(
-                        untilNs, run != null && run.lastNs() >= run.completeAtNs() ? run.lastNs() : Long.MIN_VALUE);
+                        untilNs, run != null && run.lastNs() >= run.completeAtNs() ? run.whole().lastNs(onlyItsHolder) : Long.MIN_VALUE);
             }
         }
         return untilNs == Long.MAX_VALUE ? Long.MIN_VALUE : untilNs;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry;
 
 import static com.stagecast.relay.protocol.listen.SpeakerState.ROLL_CALL_NS;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,8 @@ import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry of one member, and two brokers whose roll calls the test makes. */
 class RollsTest {
@@ -54,8 +57,52 @@ class RollsTest {
                 .containsExactly(Event.Type.ROOM_CREATED, Event.Type.SPEAKER_CONNECTED);
     }
 
-    private static void call(Mesh broker, long room, int wait, boolean namesTheGuest) {
-        Census roll = new Census(broker.links(Role.REGISTRY), wait);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void losesNobodyWhosePartOfTheCallKeepsGettingLost(int wait) {
+        ((SimProcess) member.env()).run(registry);
+        List<Mesh> brokers = List.of(broker(NODES.get(1)), broker(NODES.get(2)));
+        world.runFor(2 * SECOND);
+        long room = ok(new Write.CreateRoom("final")).id();
+        callTwentyTimes(brokers, room, wait, 15);
+
+        world.setNetwork((_, _, datagram, arrive) -> {
+            if (datagram.length < 1000) { // which the second of a call's two is
+                arrive.accept(MS);
+            }
+        });
+        callTwentyTimes(brokers, room, wait, 15);
+        assertThat(lost()).isZero();
+
+        callTwentyTimes(brokers, room, wait, 0);
+        assertThat(lost()).isEqualTo(15);
+    }
+
+    private void callTwentyTimes(List<Mesh> brokers, long room, int wait, int guests) {
+        for (int i = 0; i < 20; i++) {
+            for (Mesh broker : brokers) {
+                Census roll = newCall(broker, wait);
+                for (int guest = 0; guest < guests && i % wait == 0; guest++) {
+                    roll.speaker(room, "a-long-name-".repeat(8) + guest, false, 0, wait);
+                }
+                roll.finish();
+            }
+            world.runFor(ROLL_CALL_NS);
+        }
+    }
+
+    private long lost() {
+        return ok(new Read.ListEvents("final", 0, 100)).events().stream()
+                .filter(event -> event.type() == Event.Type.SPEAKER_LOST)
+                .count();
+    }
+
+    private Census newCall(Mesh broker, int wait) {
+        return new Census(broker.links(Role.REGISTRY), world.nowNs() / ROLL_CALL_NS, wait);
+    }
+
+    private void call(Mesh broker, long room, int wait, boolean namesTheGuest) {
+        Census roll = newCall(broker, wait);
         if (namesTheGuest) {
             roll.speaker(room, "guest", false, 0, wait);
         }

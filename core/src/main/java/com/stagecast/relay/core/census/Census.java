@@ -19,15 +19,30 @@ public final class Census {
     /** A floor holder who sends no frame for this long has not just paused. */
     public static final long SILENT_AFTER_NS = 10 * Timing.SECOND;
 
+    /** The topic, and a {@link Part} at its longest. */
+    private static final int HEAD_BYTES = 21;
+
     private final List<Link> to;
+    private final long call;
+    private final int longestWait;
     private final Writer out = new Writer();
+    private final Writer lines = new Writer();
     private final Writer line = new Writer();
-    private final int headBytes;
+    private int sent;
+
+    /**
+     * One datagram of a call. Only a whole call shows who is not there.
+     *
+     * @param call rises by one with each
+     * @param longestWait everybody who is there is named within this wait
+     * @param total how many parts the call has if this is its last, and otherwise 0
+     */
+    public record Part(long call, int longestWait, int total) {}
 
     /** Waits are counted in roll calls. */
     public interface Hearer {
-        /** Comes first in each datagram. Everybody who is there is named within this wait. */
-        void onCall(int longestWait);
+        /** Comes first in each datagram. */
+        void onCall(Part part);
 
         void onNode(String name);
 
@@ -35,9 +50,10 @@ public final class Census {
         void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait);
     }
 
-    public Census(List<Link> to, int longestWait) {
+    public Census(List<Link> to, long call, int longestWait) {
         this.to = to;
-        headBytes = out.choice(Topic.CENSUS).varint(longestWait).length();
+        this.call = call;
+        this.longestWait = longestWait;
     }
 
     public void node(String name) {
@@ -56,12 +72,11 @@ public final class Census {
 
     /** Sends the rest, even if that is nobody. */
     public void finish() {
-        to.forEach(link -> link.send(out));
-        out.truncate(headBytes);
+        send(sent + 1);
     }
 
     public static void read(Reader in, Hearer hearer) {
-        hearer.onCall(in.count());
+        hearer.onCall(new Part(in.varint(), in.count(), in.count()));
         while (in.remaining() > 0) {
             switch (in.u8()) {
                 case 1 -> hearer.onNode(in.text());
@@ -72,9 +87,17 @@ public final class Census {
     }
 
     private void add(Writer next) {
-        if (out.length() + next.length() > Datagram.MAX_MESSAGE_BYTES) {
-            finish();
+        if (HEAD_BYTES + lines.length() + next.length() > Datagram.MAX_MESSAGE_BYTES) {
+            send(0);
         }
-        out.raw(next.array(), 0, next.length());
+        lines.raw(next.array(), 0, next.length());
+    }
+
+    private void send(int total) {
+        out.clear().choice(Topic.CENSUS).varint(call).varint(longestWait).varint(total);
+        out.raw(lines.array(), 0, lines.length());
+        to.forEach(link -> link.send(out));
+        lines.clear();
+        sent++;
     }
 }

@@ -19,6 +19,7 @@ final class CensusTaker {
     private final Mesh mesh;
     private final Speakers speakers;
     private final Set<String> nodes = new LinkedHashSet<>();
+    private long calls;
     private long calledNs;
 
     CensusTaker(Mesh mesh, Speakers speakers) {
@@ -32,7 +33,7 @@ final class CensusTaker {
         }
         Census.read(in, new Census.Hearer() {
             @Override
-            public void onCall(int longestWait) {}
+            public void onCall(Census.Part part) {}
 
             @Override
             public void onNode(String name) {
@@ -51,7 +52,7 @@ final class CensusTaker {
 
     void call(long nowNs, LongConsumer holderIsHere) {
         int longestWait = 1 + speakers.connections() / WAITING_PER_CALL;
-        Census roll = new Census(mesh.links(Role.REGISTRY), longestWait);
+        Census roll = new Census(mesh.links(Role.REGISTRY), ++calls, longestWait);
         nodes.forEach(roll::node);
         nodes.clear();
         speakers.forEachMicrophone((microphone, holds) -> {
