@@ -173,7 +173,8 @@ final class CellSurvey implements Cells {
         return questions;
     }
 
-    private <R> void start(Map<String, Question<R>> questionsByCell, long latestNs, long against, Consumer<Replies<R>> done) {
+    private <R> void start(
+            Map<String, Question<R>> questionsByCell, long latestNs, long against, Consumer<Replies<R>> done) {
         Survey<R> survey = new Survey<>(latestNs, against, done);
         survey.unanswered.putAll(questionsByCell);
         open.put(survey.nonce, survey);

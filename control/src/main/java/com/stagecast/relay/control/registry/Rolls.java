@@ -238,7 +238,10 @@ final class Rolls {
             if (slot != null && !slot.lastHolder().isEmpty()) {
                 Run run = runs.get(slot.lastHolder());
                 untilNs = Math.min(
-                        untilNs, run != null && run.lastNs() >= run.completeAtNs() ? run.whole().lastNs(onlyItsHolder) : Long.MIN_VALUE);
+                        untilNs,
+                        run != null && run.lastNs() >= run.completeAtNs()
+                                ? run.whole().lastNs(onlyItsHolder)
+                                : Long.MIN_VALUE);
             }
         }
         return untilNs == Long.MAX_VALUE ? Long.MIN_VALUE : untilNs;

@@ -47,7 +47,9 @@ final class ServerReports {
 
     /** Whether it may be there, with nobody to say who is on it. */
     boolean runsUnseen(Node server) {
-        return !reports.containsKey(server.name()) && silentCells.contains(server.cell()) && rolls.mayBeFed(server.name());
+        return !reports.containsKey(server.name())
+                && silentCells.contains(server.cell())
+                && rolls.mayBeFed(server.name());
     }
 
     /** Whether neither its directory nor its bridges know of it, which a member that hears neither cannot say. */

@@ -355,7 +355,8 @@ class DrainRefusalTest {
         SimNode member = show.cluster.nodes(Role.REGISTRY).getLast();
         cutFromBrokersAnd(ONE, member.node());
 
-        var answers = show.send(member, "", new Write.RemoveNode(nodes.getFirst().name()));
+        var answers =
+                show.send(member, "", new Write.RemoveNode(nodes.getFirst().name()));
         show.runFor(4 * SECOND);
 
         assertThat(answers).singleElement().asString().contains("UNAVAILABLE", "another member");
@@ -369,7 +370,8 @@ class DrainRefusalTest {
         show.runFor(8 * SECOND);
 
         for (Role role : List.of(Role.DIRECTORY, Role.BRIDGE, Role.VOICE)) {
-            assertThat(show.cluster.call(new Write.RemoveNode(show.nodes(role, ONE).getFirst().name())))
+            assertThat(show.cluster.call(new Write.RemoveNode(
+                            show.nodes(role, ONE).getFirst().name())))
                     .as("its %s", role)
                     .isInstanceOf(Answer.Ok.class);
         }

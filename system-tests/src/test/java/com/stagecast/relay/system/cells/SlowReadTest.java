@@ -92,7 +92,8 @@ class SlowReadTest {
         }
         show.runFor(3 * SECOND);
 
-        assertThat(answers.stream().map(List::getFirst).filter(Answer.Failed.class::isInstance)).isEmpty();
+        assertThat(answers.stream().map(List::getFirst).filter(Answer.Failed.class::isInstance))
+                .isEmpty();
     }
 
     /** Its links stay up, so it is waited for. */

@@ -1,0 +1,13 @@
+# A member of the registry that was cut off removed a live room's only server
+
+**Found by** a model-run test of the core, on real processes.
+
+**How it showed.** `remove-node` got 409 at the leader, and 200 at a follower that was cut from the brokers and directories. No newcomer could join afterwards. One cut link did the same for a cell's only directory member.
+
+**Cause.** The member that takes a call judges it, and it took a node that it did not hear for dead. The simulation showed the same for a cell's last bridge. A broker was never judged so.
+
+**Fix.** A node counts as dead only if every broker that may carry audio is heard, and misses it (`Rolls.mayBeFed`). A member that hears none of a cell's directory removes none of it while the cell may have a working server. In doubt it answers 503.
+
+**Cost.** For the seconds until a dead broker is deposed, a dead cell's nodes cannot be removed, and its servers count as full when a drain is judged. A cell whose whole directory is dead must be drained, or have a new member running, before the old ones are removed.
+
+**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` for the other side.
