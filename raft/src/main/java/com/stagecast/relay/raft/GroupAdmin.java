@@ -121,7 +121,8 @@ public final class GroupAdmin implements AutoCloseable {
     public List<String> stopWaiting() throws IOException, InterruptedException {
         List<Standing> answers = status();
         if (answers.isEmpty()) {
-            throw new IOException("no member of " + group.name() + " answers");
+            throw new IOException("no member of " + group.name() + " answers. One that was its group's only member"
+                    + " does not while it waits, and its /readyz says what to do");
         }
         Census census = new Census(answers.getFirst(), answers.subList(1, answers.size()), members);
         Optional<String> holder = census.holderOfOrder();

@@ -33,9 +33,26 @@ final class LoneStart {
         OUTGROWN
     }
 
+    /** No fault of the disk. The start is to be tried again. */
+    @SuppressWarnings("serial")
+    static final class UnansweredException extends IOException {
+        final List<String> silent;
+
+        UnansweredException(List<String> silent) {
+            super(waitFor(silent));
+            this.silent = silent;
+        }
+    }
+
     private LoneStart() {}
 
-    /** @throws IOException also if a member is silent, so that the start is tried again */
+    /** To follow the member's name in a sentence. */
+    static String waitFor(List<String> silent) {
+        return "waits for " + String.join(", ", silent) + ", since its log lists no other member and may be old. Start"
+                + " each, or take any that has left the group or never joined it out of this host's cluster file";
+    }
+
+    /** @throws UnansweredException if a member is silent */
     static Verdict check(Setup setup, DataDirectory directory, Solitude solitude, GrpcTlsConfig tls)
             throws IOException {
         List<Member> others = setup.seeds().stream()
@@ -63,8 +80,7 @@ final class LoneStart {
                 .filter(name -> answers.stream().noneMatch(other -> other.name().equals(name)))
                 .toList();
         if (!silent.isEmpty()) {
-            throw new IOException("its log lists no other member, and may be old. Start " + String.join(", ", silent)
-                    + ", or take out of the cluster file what was never a member");
+            throw new UnansweredException(silent);
         }
         return answers.stream().anyMatch(other -> other.history().pending() != null) ? Verdict.STAND_BY : Verdict.GO_ON;
     }

@@ -58,6 +58,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     private final Setup setup;
     private final Supplier<List<Member>> file;
     private final Counter faults;
+    private final Awaited awaitedAtStart;
     private final ExecutorService submitter;
     private final Proposals proposals;
     private final Consultations consultations;
@@ -100,6 +101,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         this.keys = keys;
         this.setup = setup;
         faults = setup.counters().get("log_faults_total"); // there from the start, so that an alert sees its first rise
+        awaitedAtStart = new Awaited(setup.counters());
         submitter = Executors.newSingleThreadExecutor(thread("submit").factory());
         consultations = new Consultations(env, setup, () -> running);
         proposals = new Proposals(env, () -> running, submitter, consultations);
@@ -125,7 +127,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     /** What else keeps it from serving, to follow its name in a sentence, or the empty text. */
     public String trouble() {
         Engine engine = running;
-        return engine == null ? "" : engine.trouble();
+        if (engine != null) {
+            return engine.trouble();
+        }
+        List<String> silent = awaitedAtStart.members();
+        return silent.isEmpty() ? "" : LoneStart.waitFor(silent);
     }
 
     /** Completes if the member has stopped for a cause that only an operator can remove. */
@@ -149,7 +155,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     }
                 } catch (UnusableDataException | BindException e) {
                     throw e;
+                } catch (LoneStart.UnansweredException e) {
+                    awaitedAtStart.set(e.silent);
+                    LOG.warn("{} of {} {}", setup.name(), setup.group().name(), e.getMessage());
                 } catch (IOException | RuntimeException e) {
+                    awaitedAtStart.set(List.of());
                     LOG.error(
                             "{} leaves {} and will try again: {}",
                             setup.name(),
@@ -179,6 +189,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
             Solitude solitude = new Solitude(setup.name(), directory, disk);
             LoneStart.Verdict verdict =
                     gate.isCaughtUp() ? LoneStart.Verdict.GO_ON : LoneStart.check(setup, directory, solitude, tls);
+            awaitedAtStart.set(List.of());
             if (verdict == LoneStart.Verdict.OUTGROWN) {
                 return Memory.NONE;
             }

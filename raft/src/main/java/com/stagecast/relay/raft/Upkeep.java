@@ -34,10 +34,10 @@ final class Upkeep {
     private final Engine engine;
     private final Replica replica;
     private final DataDirectory directory;
+    private final Awaited awaited;
     private final long startNs = System.nanoTime();
     private long followersHadIndex = -1;
     private long hadIndex = -1;
-    private List<String> awaited = List.of();
     private long ticks;
     private long votesAsked;
     private long campaignStillMs;
@@ -47,6 +47,7 @@ final class Upkeep {
         this.engine = engine;
         this.replica = replica;
         this.directory = directory;
+        awaited = new Awaited(setup.counters());
     }
 
     /** Returns when the engine has a fault, is no longer wanted, or must make way for another history. */
@@ -54,7 +55,7 @@ final class Upkeep {
         try {
             catchUp(engine.census, wanted);
         } finally {
-            publishAwaited(List.of());
+            awaited.set(List.of());
         }
         if (!engine.gate.isCaughtUp()) {
             return;
@@ -99,7 +100,7 @@ final class Upkeep {
             if (engine.turnover.onCensus(answers)) {
                 return;
             }
-            publishAwaited(engine.gate.awaited());
+            awaited.set(engine.gate.awaited());
             if (uptime.compareTo(remindAt) > 0) {
                 LOG.warn(
                         "{} of {} is waiting for {}{}",
@@ -107,7 +108,7 @@ final class Upkeep {
                         setup.group().name(),
                         engine.gate.waitingFor()
                                 + (engine.turnover.news().isEmpty() ? "" : " (" + engine.turnover.news() + ")"),
-                        awaited.isEmpty()
+                        awaited.members().isEmpty()
                                 ? ""
                                 : ". If that cannot come, run `" + GroupAdmin.stopWaitingCommand(setup.group()) + "`");
                 remindAt = uptime.plus(REMIND_EVERY);
@@ -148,16 +149,6 @@ final class Upkeep {
                 .map(follower -> follower.getId().toString())
                 .collect(Collectors.toSet());
         hadIndex = engine.log().getFlushIndex();
-    }
-
-    private void publishAwaited(List<String> members) {
-        awaited.stream()
-                .filter(member -> !members.contains(member))
-                .forEach(member ->
-                        setup.counters().get("log_waits_for:" + member).set(0));
-        members.forEach(
-                member -> setup.counters().get("log_waits_for:" + member).set(1));
-        awaited = members;
     }
 
     /** Returns whether the engine is still sound. */

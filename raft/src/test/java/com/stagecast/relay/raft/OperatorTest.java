@@ -65,6 +65,28 @@ class OperatorTest {
     }
 
     @Test
+    void aLoneMemberNamesWhomItsClusterFileHasItWaitForAndGoesOnWithTheRightFile() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+            group.write("first");
+            group.stopAll();
+
+            TestMember lone = group.start("m0", List.of(group.seeds.getFirst(), TestGroup.newMember("retired")));
+            TestGroup.await(
+                    "the wait to show",
+                    () -> lone.counter("log_waits_for:retired") + lone.counter("log_faults_total") > 0);
+
+            assertThat(lone.counter("log_faults_total")).as("faults of its disk").isZero();
+            assertThat(lone.member.trouble()).contains("retired", "cluster file");
+            try (GroupAdmin admin = group.admin()) {
+                assertThatThrownBy(admin::stopWaiting).hasMessageContaining("/readyz");
+            }
+            lone.file = List.copyOf(group.seeds);
+            assertThat(group.write("second").lines()).contains("first");
+            assertThat(lone.counter("log_waits_for:retired")).isZero();
+        }
+    }
+
+    @Test
     void namesTheMemberThatItWaitsForAndGoesOnWithoutItWhenTold() throws Exception {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             List<String> lines = group.settledLines();
