@@ -8,6 +8,7 @@
 
 **Fix.** The refusal then names all the silent bridges and the way out, which is in the runbook too: take them out of the cluster file and recover the registry, which [takes their votes](bug-restore-brings-back-voters.md).
 On real processes both cells could then be removed, and the listener heard a new speaker.
+The manual's other way, to start the bridges under their names elsewhere, left hand-offs pending: a voter reports through its cell's directory. It now says so. With one directory member started too, on an empty disk, the grant was answered at once.
 
 **Cost.** None. A recovery frees every floor, as ever.
 

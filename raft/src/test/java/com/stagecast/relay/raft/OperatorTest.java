@@ -75,7 +75,9 @@ class OperatorTest {
                     "the wait to show",
                     () -> lone.counter("log_waits_for:retired") + lone.counter("log_faults_total") > 0);
 
-            assertThat(lone.counter("log_faults_total")).as("faults of its disk").isZero();
+            assertThat(lone.counter("log_faults_total"))
+                    .as("faults of its disk")
+                    .isZero();
             assertThat(lone.member.trouble()).contains("retired", "cluster file");
             try (GroupAdmin admin = group.admin()) {
                 assertThatThrownBy(admin::stopWaiting).hasMessageContaining("/readyz");
