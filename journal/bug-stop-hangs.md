@@ -3,7 +3,8 @@
 **Found by** a model-run search for the cause of a test that once sat for ever in `RunningNode.close()`. That stack was not kept.
 
 **How it showed.** Groups of one and three were started, written to and stopped at random, while a logger made Ratis's threads sleep at random.
-12 of about 900 stops never returned, all in the first way below. The other two were found by reading, and then forced.
+12 of about 900 stops never returned, all in the first way below. So did one of about 1,200 stops of whole nodes, in `RunningNode.close()`.
+The other two were found by reading, and then forced.
 A member closes its log also to take new keys, and after a disk fault. So a node could ignore SIGTERM, or run on without its member.
 
 **Causes.**
@@ -19,6 +20,8 @@ makes by itself after a failed write. It tells the applying thread to stop where
 
 **Rejected.** A limit on the wait in `close()`: the files and the lock would stay in use, so the member could not start again.
 A cache so large that it is never trimmed: memory would then grow while snapshots are put off.
+
+**Afterwards.** None of about 7,200 such stops of members hung, about half of them amid full disks and cut links, nor any of 2,800 of whole nodes. Nor did 120 stops of real processes by SIGTERM, with no sleeps added.
 
 **Cost.** Five more of Ratis's private fields are read by reflection. Its version was pinned already. Nothing changes while a member runs.
 

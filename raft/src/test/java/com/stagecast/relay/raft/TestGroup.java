@@ -106,7 +106,18 @@ final class TestGroup implements AutoCloseable {
     }
 
     void awaitReady() {
-        await("all to be ready", () -> running.values().stream().allMatch(it -> it.member.isReady()));
+        await(
+                "all to be ready",
+                () -> running.values().stream().filter(TestGroup::isReady).count() == running.size());
+    }
+
+    /** A member that has stopped for good, as on a port that is taken, logs nothing. */
+    private static boolean isReady(TestMember it) {
+        if (it.member.failure().isDone()) {
+            throw new AssertionError(
+                    it.name + " has stopped", it.member.failure().join());
+        }
+        return it.member.isReady();
     }
 
     void stop(String name) {
