@@ -40,6 +40,7 @@ class UpDownTest {
                 .as(output)
                 .isZero();
         assertThat(run("room", "create", "final")).as(output).isZero();
+        Files.delete(folder.resolve("run/core-3.pid")); // as when `up` is interrupted just after it has started a node
         assertThat(run("down")).isZero();
         assertThat(output).contains("Stopped 5 nodes");
         assertThat(ProcessHandle.current().children()).isEmpty();

@@ -14,6 +14,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -48,8 +49,27 @@ public final class LocalCluster implements AutoCloseable {
                             .ifPresent(found -> cluster.processes.put(name, found));
                 }
             }
+            ProcessHandle.allProcesses().forEach(cluster::adoptIfOurs);
         }
         return cluster;
+    }
+
+    /** An {@code up} that is interrupted may have started a node, and not yet written its id. */
+    private void adoptIfOurs(ProcessHandle process) {
+        List<String> words = process.info().arguments().map(List::of).orElse(List.of());
+        int main = words.size() - 3;
+        if (main < 0 || !words.get(main).equals(LocalNode.class.getName())) {
+            return;
+        }
+        try {
+            // As the process sees it, since a container's folder may have the same path.
+            Path folder = Path.of("/proc/" + process.pid() + "/root", words.get(main + 1));
+            if (Files.isSameFile(folder, dir.path())) {
+                processes.putIfAbsent(words.getLast(), process);
+            }
+        } catch (IOException | InvalidPathException _) {
+            // It has ended, or is another user's.
+        }
     }
 
     /** The main class gets the cluster's folder and the node's name. Its standard error goes to {@link #log}. */
