@@ -88,7 +88,7 @@ final class RemovalRules {
                     + " Repair another, or drain the cell first");
         }
         if (keepsOpenServer(bridge.cell(), going) && isLast && rolls.mayBeFed(bridge.name())) {
-            throw unknown(bridge.name() + " may be the last bridge of its cell that works", "the cell");
+            throw unknown(bridge.name() + " may be the last bridge of its cell that works", "drain the cell");
         }
     }
 
@@ -103,7 +103,7 @@ final class RemovalRules {
                             + " Repair another, make its successor a member with `stagecast records set-members`, or drain the cell first");
         }
         if (working.isEmpty() && openServers(member.cell(), going).anyMatch(server -> rolls.mayBeFed(server.name()))) {
-            throw unknown(member.name() + " may be the last member of its cell's directory that works", "the cell");
+            throw unknown(member.name() + " may be the last member of its cell's directory that works", "drain the cell");
         }
     }
 
@@ -125,9 +125,14 @@ final class RemovalRules {
         if (reports.isOnAir(server)) {
             throw conflict(DrainRules.whyOnAir(server) + ", or stop this one");
         }
-        if (reports.runsUnseen(server) && DrainRules.isOpen(catalog, server)) {
-            throw unknown(server.name() + " may be running, and its cell's directory does not say who is on it", "it");
+        // A drain moves its listeners, and not a speaker who is on air.
+        if (reports.runsUnseen(server) && (DrainRules.isOpen(catalog, server) || isAnyFloorHeld())) {
+            throw unknown(server.name() + " may be running, and its cell's directory does not say who is on it", "stop it");
         }
+    }
+
+    private boolean isAnyFloorHeld() {
+        return catalog.rooms().values().stream().anyMatch(room -> !room.floor().speaker().isEmpty());
     }
 
     private boolean isHeard(Node bridge) {
@@ -135,10 +140,10 @@ final class RemovalRules {
     }
 
     /** What this member does not hear may be running beyond a cut. */
-    private static RefusedException unknown(String doubt, String toDrain) {
+    private static RefusedException unknown(String doubt, String remedy) {
         return new RefusedException(
                 Problem.UNAVAILABLE,
-                doubt + ". Try again, here or at another member of the registry, or drain " + toDrain + " first");
+                doubt + ". Try again, here or at another member of the registry, or " + remedy + " first");
     }
 
     private static RefusedException conflict(String message) {

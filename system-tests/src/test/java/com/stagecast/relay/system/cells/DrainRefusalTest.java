@@ -282,15 +282,21 @@ class DrainRefusalTest {
     }
 
     @Test
-    void removesNoRunningServerOfASilentCellUntilItIsDrained() {
+    void removesNoServerOfASilentCellUntilItHasStoppedSinceASpeakerMayBeOnIt() {
         List<Fan> fans = show.seat(5, ONE);
         Node server = show.serverOf(fans.getFirst());
         silence(ONE);
 
         assertThat(show.cluster.call(new Write.RemoveNode(server.name())))
                 .asString()
-                .contains("UNAVAILABLE", "drain it first");
+                .contains("UNAVAILABLE", "stop it first");
         show.cluster.ok(drainOf(server));
+        assertThat(show.cluster.call(new Write.RemoveNode(server.name())))
+                .as("drained")
+                .asString()
+                .contains("UNAVAILABLE", "stop it first");
+        show.cluster.fleet().kill(server);
+        show.runFor(5 * SECOND);
         show.cluster.ok(new Write.RemoveNode(server.name()));
     }
 

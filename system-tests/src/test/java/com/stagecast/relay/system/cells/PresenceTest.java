@@ -133,6 +133,27 @@ class PresenceTest {
     }
 
     @Test
+    void beginsAndGoesOnWhileAnotherCellIsDead() {
+        show = new Show(Scale.of(2, 2, 100), 1);
+        Fan ann = seat("ann", ONE);
+        Injection outage = show.inject(Kind.CRASH, show.nodes(TWO));
+        show.runFor(2 * SECOND);
+        List<Roster> roster = List.of(new Roster(show));
+        assertAllHave(roster, "ann");
+
+        seat("bob", ONE);
+        ann.leave();
+        show.runFor(SECOND);
+        assertAllHave(roster, "bob");
+        assertThat(roster.getFirst().restarts).isZero();
+
+        outage.undo().run();
+        show.runFor(5 * SECOND);
+        seat("cat", TWO);
+        assertAllHave(roster, "bob", "cat");
+    }
+
+    @Test
     void keepsThoseWhoCalledOffAMoveToAnotherCell() {
         show = new Show(Scale.of(2, 2, 200), 1);
         Roster roster = new Roster(show);
