@@ -7,7 +7,8 @@
 **Cause.** The member that takes a call judges it, and it took a node that it did not hear for dead. The simulation showed the same for a cell's last bridge. A broker was never judged so.
 
 **Fix.** A node counts as dead only if every broker that may carry audio is heard, and misses it (`Rolls.mayBeFed`). A member that hears none of a cell's directory removes none of it while the cell may have a working server. In doubt it answers 503.
+The same reading found that a drained server passed for empty while its directory was silent, though a speaker may be on air through it. While any floor is held, it must now be stopped first.
 
 **Cost.** For the seconds until a dead broker is deposed, a dead cell's nodes cannot be removed, and its servers count as full when a drain is judged. A cell whose whole directory is dead must be drained, or have a new member running, before the old ones are removed.
 
-**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` for the other side.
+**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, `removesNoServerOfASilentCell…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` for the other side.

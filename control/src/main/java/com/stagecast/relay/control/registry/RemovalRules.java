@@ -103,7 +103,8 @@ final class RemovalRules {
                             + " Repair another, make its successor a member with `stagecast records set-members`, or drain the cell first");
         }
         if (working.isEmpty() && openServers(member.cell(), going).anyMatch(server -> rolls.mayBeFed(server.name()))) {
-            throw unknown(member.name() + " may be the last member of its cell's directory that works", "drain the cell");
+            throw unknown(
+                    member.name() + " may be the last member of its cell's directory that works", "drain the cell");
         }
     }
 
@@ -127,12 +128,14 @@ final class RemovalRules {
         }
         // A drain moves its listeners, and not a speaker who is on air.
         if (reports.runsUnseen(server) && (DrainRules.isOpen(catalog, server) || isAnyFloorHeld())) {
-            throw unknown(server.name() + " may be running, and its cell's directory does not say who is on it", "stop it");
+            throw unknown(
+                    server.name() + " may be running, and its cell's directory does not say who is on it", "stop it");
         }
     }
 
     private boolean isAnyFloorHeld() {
-        return catalog.rooms().values().stream().anyMatch(room -> !room.floor().speaker().isEmpty());
+        return catalog.rooms().values().stream()
+                .anyMatch(room -> !room.floor().speaker().isEmpty());
     }
 
     private boolean isHeard(Node bridge) {
