@@ -7,8 +7,8 @@ and closed the other silently. So the listener had a welcome for a session that 
 
 0.2.0 closes that session in the same way, and its seed 3 passed by luck. Seeds 51 to 250 pass on both builds, with worst gaps of 582 ms on 0.2.0 and 451 on this one before the fix.
 
-**Fix.** A session that has only just begun is sent `End` with `UNAVAILABLE` when another of the same listener takes its place. Seed 3 now takes 479 ms. It was not tried on real processes.
+**Fix.** A session that has only just begun is sent `End` with `UNAVAILABLE` when another of the same listener takes its place. Seed 3 now takes 479 ms. The scenario passes on real processes, but the race was not staged there.
 
 **Cost.** One datagram, and up to eight repeats, when two hellos follow each other so closely. None otherwise.
 
-**Test.** `SpareTest.aStandbyIsDialledAfreshWhenAHello…`.
+**Test.** `SpareTest.aStandbyIsDialledAfreshWhenAHello…`, and `FailoverScenariosTest.aPhoneHearsSoonAfter…` for that seed.

@@ -8,6 +8,7 @@ import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,11 @@ class FailoverScenariosTest {
         for (Bursts bursts : Bursts.values()) {
             assertPasses(read(name).withBursts(bursts));
         }
+    }
+
+    @Test
+    void aPhoneHearsSoonAfterALongStall() throws IOException {
+        assertPasses(read("long-stalls").withSeed(3));
     }
 
     /** Each of these schedules once broke a limit, for a cause of its own: see journal/spare.md. */
