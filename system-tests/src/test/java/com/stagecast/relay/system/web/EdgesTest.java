@@ -28,6 +28,7 @@ import com.stagecast.relay.server.node.RunningNode;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -39,9 +40,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +66,7 @@ class EdgesTest {
             Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
             \r
             """;
+    private static final String QUESTION = "\u0081\u0081\0\0\0\0" + "0";
     private static final HttpClient HTTP = HttpClient.newHttpClient();
     private static final List<RunningNode> NODES = new ArrayList<>();
 
@@ -186,23 +190,12 @@ class EdgesTest {
         List<Frame> heard = new CopyOnWriteArrayList<>();
         Counter deliveries = voiceNode.counters().get("edge").get("socket_deliveries_total");
         long ofOtherTests = deliveries.value();
-        try (Socket stalled = new Socket();
+        try (Socket stalled = seatedSocket();
                 Speaker speaker = speak(dir.relayUrl());
                 Listener _ = listen(dir.relayUrl(), heard)) {
-            stalled.setReceiveBufferSize(2048);
-            stalled.connect(voice.bindOf(NodeConfig.Service.EDGE));
-            write(stalled, UPGRADE);
-            assertThat(new String(stalled.getInputStream().readNBytes(12), ISO_8859_1))
-                    .endsWith("101");
-            String token = token("slow", "final", Access.LISTENER);
-            write(
-                    stalled,
-                    "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0"
-                            + token);
-
             Callable<Long> dropped = () -> {
                 speaker.send(new byte[1000], 20_000);
-                write(stalled, "\u0081\u0081\0\0\0\0" + "0");
+                write(stalled, QUESTION);
                 return voiceNode
                         .counters()
                         .get("edge")
@@ -226,6 +219,39 @@ class EdgesTest {
         }
     }
 
+    /** A server that is short of CPU, or has yet to free another test's seats, refuses for now. A client then comes again. */
+    private static Socket seatedSocket() throws Exception {
+        List<Socket> seated = new ArrayList<>();
+        await(() -> {
+            Socket socket = new Socket();
+            if (getsASeat(socket)) {
+                return seated.add(socket);
+            }
+            socket.close();
+            return false;
+        });
+        return seated.getFirst();
+    }
+
+    /** Reads no further than the type of the first message. */
+    private static boolean getsASeat(Socket socket) throws IOException {
+        socket.setReceiveBufferSize(2048);
+        socket.connect(voice.bindOf(NodeConfig.Service.EDGE));
+        write(socket, UPGRADE);
+        assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("101");
+        String token = token("slow", "final", Access.LISTENER);
+        write(socket, "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0" + token + QUESTION);
+        StringBuilder read = new StringBuilder();
+        try {
+            for (int next = 0; next >= 0 && !read.toString().endsWith("\"type\":\""); read.append((char) next)) {
+                next = socket.getInputStream().read();
+            }
+            return !"end".startsWith(new String(socket.getInputStream().readNBytes(3), ISO_8859_1));
+        } catch (SocketException reset) {
+            return false;
+        }
+    }
+
     @Test
     void datesAHoldersLastFramesSoThatABrowserDropsThemOnceTheNextIsHeard() throws Exception {
         String admin = token("test", "", Access.ADMIN);
@@ -233,10 +259,7 @@ class EdgesTest {
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
             api.call(new Write.CreateRoom("duet"));
             api.call(new Write.GrantFloor("duet", "ana"));
-            WebSocket socket = HTTP.newWebSocketBuilder()
-                    .buildAsync(URI.create(edge("/v1/listen").replaceFirst("http", "ws")), dates)
-                    .join();
-            socket.sendText(token("browser", "duet", Access.LISTENER), true).join();
+            WebSocket socket = dates.join(token("browser", "duet", Access.LISTENER));
             try (Speaker ana = speak(dir.relayUrl(), "ana", "duet");
                     Speaker ben = speak(dir.relayUrl(), "ben", "duet")) {
                 Callable<Integer> speakersHeard = () -> {
@@ -259,7 +282,28 @@ class EdgesTest {
     /** The nodes run in this process, so their clock is the test's. */
     private static final class Dates implements WebSocket.Listener {
         final NavigableMap<Long, Long> latestNsByGrant = new ConcurrentSkipListMap<>();
+        private final Set<WebSocket> seated = ConcurrentHashMap.newKeySet();
         volatile long newSpeakerNs;
+
+        /** Comes again while it is refused. */
+        WebSocket join(String token) throws Exception {
+            URI uri = URI.create(edge("/v1/listen").replaceFirst("http", "ws"));
+            await(() -> {
+                WebSocket socket = HTTP.newWebSocketBuilder().buildAsync(uri, this).join();
+                var asked = socket.sendText(token, true).thenCompose(_ -> socket.sendText("0", true));
+                await(() -> asked.isDone() && (seated.contains(socket) || socket.isInputClosed()));
+                return seated.contains(socket);
+            });
+            return seated.iterator().next();
+        }
+
+        @Override
+        public CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
+            if (text.toString().contains("\"type\":\"status\"")) {
+                seated.add(socket);
+            }
+            return WebSocket.Listener.super.onText(socket, text, last);
+        }
 
         @Override
         public CompletionStage<?> onBinary(WebSocket socket, ByteBuffer audio, boolean last) {
