@@ -43,6 +43,14 @@ class FellowsTest {
             });
             assertThat(reports).doesNotContainKey(away).containsEntry(heir, "from " + heir);
 
+            for (int i = 0; i < 4; i++) {
+                leader.consult(fellows -> fellows.handOver(List.of(away, lonely)));
+                LockSupport.parkNanos(500_000_000);
+            }
+            assertThat(leader.counter("log_cut_off_handovers_total"))
+                    .as("hand-overs to one that cannot win")
+                    .isZero();
+
             TestGroup.await("a hand-over", () -> {
                 leader.consult(fellows -> fellows.handOver(List.of(away, lonely, heir)));
                 LockSupport.parkNanos(1_000_000_000);

@@ -501,9 +501,12 @@ class OperatorTest {
         Path leaver = group.disk(group.othersThan(leader.name).getFirst());
         List<Member> wanted = startNewcomers(group, 1, leader, "follower");
         Disks.copy(group.disk(leader.name), root.resolve("image"));
-        Fellows fellows = fellowsOf(leader);
         leader.syncTime = Duration.ofMillis(200);
-        leader.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer);
+        for (Member member : old) { // either may lead by the time of the change
+            TestMember running = group.get(member.name());
+            Fellows fellows = fellowsOf(running);
+            running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer);
+        }
         changeMembersUntil(wanted, () -> Disks.logHolds(leaver, "new0"));
         group.stopAll();
         Disks.copy(root.resolve("image"), group.disk(leader.name));

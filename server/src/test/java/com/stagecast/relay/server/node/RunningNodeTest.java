@@ -18,6 +18,7 @@ import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -64,6 +65,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -549,12 +552,20 @@ class RunningNodeTest {
         HttpClient http = HttpClient.newHttpClient();
         try {
             Map<Integer, WebSocket> sockets = new HashMap<>();
+            Map<WebSocket, String> ends = new ConcurrentHashMap<>();
+            Counter silent = running.getFirst().counters().get("edge").dropped("socket_silent");
             await(() -> {
                 for (int i = 0; i < 8; i++) {
-                    // A server that is short of CPU refuses a client for now, and a real one comes again.
-                    if (!sockets.containsKey(i) || sockets.get(i).isInputClosed()) {
-                        sockets.put(i, connect(http, edge, i));
+                    WebSocket last = sockets.get(i);
+                    if (last != null && !last.isInputClosed()) {
+                        continue;
                     }
+                    // A server that is short of CPU refuses a client for now, or takes so long that it drops the first
+                    // as silent.
+                    if (last != null && (ends.containsKey(last) || silent.value() == 0)) {
+                        assertThat(ends.get(last)).containsAnyOf("overloaded", "unavailable");
+                    }
+                    sockets.put(i, connect(http, edge, i, ends));
                 }
                 return voice.get("loop_errors_total").value() > 0
                         || (voice.get("ingest_speakers").value() == 1
@@ -570,11 +581,20 @@ class RunningNodeTest {
     }
 
     /** Participant 0 speaks, and the others listen. */
-    private WebSocket connect(HttpClient http, String edge, int participant) throws Exception {
+    private WebSocket connect(HttpClient http, String edge, int participant, Map<WebSocket, String> ends)
+            throws Exception {
+        WebSocket.Listener noting = new WebSocket.Listener() {
+            @Override
+            public CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
+                if (text.toString().contains("\"type\":\"end\"")) {
+                    ends.put(socket, text.toString());
+                }
+                return WebSocket.Listener.super.onText(socket, text, last);
+            }
+        };
         String role = participant == 0 ? "speaker" : "listener";
         return http.newWebSocketBuilder()
-                .buildAsync(
-                        URI.create(edge + (participant == 0 ? "/v1/speak" : "/v1/listen")), new WebSocket.Listener() {})
+                .buildAsync(URI.create(edge + (participant == 0 ? "/v1/speak" : "/v1/listen")), noting)
                 .get()
                 .sendText(
                         padded("{'sub':'p" + participant + "','room':'final','role':'" + role + "','exp':9999999999}"),

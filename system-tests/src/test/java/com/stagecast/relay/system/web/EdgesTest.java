@@ -238,9 +238,13 @@ class EdgesTest {
         socket.setReceiveBufferSize(2048);
         socket.connect(voice.bindOf(NodeConfig.Service.EDGE));
         write(socket, UPGRADE);
-        assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("101");
+        assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1))
+                .endsWith("101");
         String token = token("slow", "final", Access.LISTENER);
-        write(socket, "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0" + token + QUESTION);
+        write(
+                socket,
+                "\u0081\u00fe" + (char) (token.length() >> 8) + (char) (token.length() & 0xff) + "\0\0\0\0" + token
+                        + QUESTION);
         StringBuilder read = new StringBuilder();
         try {
             for (int next = 0; next >= 0 && !read.toString().endsWith("\"type\":\""); read.append((char) next)) {
@@ -289,7 +293,8 @@ class EdgesTest {
         WebSocket join(String token) throws Exception {
             URI uri = URI.create(edge("/v1/listen").replaceFirst("http", "ws"));
             await(() -> {
-                WebSocket socket = HTTP.newWebSocketBuilder().buildAsync(uri, this).join();
+                WebSocket socket =
+                        HTTP.newWebSocketBuilder().buildAsync(uri, this).join();
                 var asked = socket.sendText(token, true).thenCompose(_ -> socket.sendText("0", true));
                 await(() -> asked.isDone() && (seated.contains(socket) || socket.isInputClosed()));
                 return seated.contains(socket);
