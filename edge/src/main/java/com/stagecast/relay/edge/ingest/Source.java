@@ -33,6 +33,8 @@ public final class Source implements Session, SpeakerEvents {
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private long unheardAtNs = Long.MAX_VALUE; // only RTP's way can fail while the status still gets through
+    private long lateSinceNs;
+    private long lateUntilNs = Long.MIN_VALUE;
     private boolean hasLane;
     private boolean onAir;
     private boolean retired;
@@ -66,8 +68,25 @@ public final class Source implements Session, SpeakerEvents {
     public void send(byte[] packet, long captureNs) {
         int durationUs = durationUs(packet);
         if (durationUs > 0) {
+            noteAge(captureNs);
             count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs())));
         }
+    }
+
+    /** The brokers drop what is too old. A client that dates its packets may send none, and is on air all the same. */
+    private void noteAge(long captureNs) {
+        long nowNs = env.nowNs();
+        boolean wasUnheard = isUnheard();
+        lateSinceNs = nowNs < lateUntilNs ? lateSinceNs : nowNs;
+        lateUntilNs = captureNs <= nowNs - Timing.MAX_AGE_NS ? nowNs + UNHEARD_NS : Long.MIN_VALUE;
+        if (wasUnheard && !isUnheard()) {
+            owner.client().onChanged();
+        }
+    }
+
+    /** The next RTP packet is due. */
+    void expectPacket() {
+        unheardAtNs = env.nowNs() + UNHEARD_NS;
     }
 
     /** Sends an RTP packet whose payload type is that of Opus. */
@@ -75,7 +94,7 @@ public final class Source implements Session, SpeakerEvents {
         if (durationUs(packet.payload()) > 0) {
             boolean waited = stream.isWaiting();
             boolean wasUnheard = isUnheard();
-            unheardAtNs = env.nowNs() + UNHEARD_NS;
+            expectPacket();
             stream.offer(packet, speaker.aired(), speaker.missedNs(), this::send);
             if (speaker.grant() == 0) {
                 stream.forgetCounts();
@@ -151,7 +170,8 @@ public final class Source implements Session, SpeakerEvents {
     }
 
     private boolean isUnheard() {
-        return env.nowNs() >= unheardAtNs;
+        long nowNs = env.nowNs();
+        return nowNs >= unheardAtNs || (nowNs < lateUntilNs && nowNs - lateSinceNs >= UNHEARD_NS);
     }
 
     @Override

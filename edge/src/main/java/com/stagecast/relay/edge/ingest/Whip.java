@@ -60,6 +60,7 @@ public final class Whip implements Connection.Events {
         if (reports == null) {
             srtp = new Srtp(agreed.receiving());
             reports = connection.reports(agreed, Reports.Share.first(source.nowNs()));
+            source.expectPacket();
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.sdk.speak.Aired;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -73,6 +74,20 @@ class RtpStreamTest {
         stream.offer(new RtpPacket(afterPause, new byte[0], 0), aired(9, 1500), 1500 * MS, places::add);
 
         assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
+    }
+
+    @Test
+    @KnownIssue("the new twin's count")
+    void soDoesOneThatBeginsInAPauseWithComfortNoise() {
+        send(0, 10, i -> 20L * i);
+        RtpHeader header = new RtpHeader(false, false, 111, 60, 510 * 960, 7); // a number for each 200 ms
+        RtpPacket afterPause = new RtpPacket(header, new byte[] {8}, 10_200 * MS);
+        stream.offer(afterPause, aired(9, 10_000), 10_000 * MS, places::add);
+        long oldTwins = places.getLast().count();
+
+        new RtpStream().offer(afterPause, aired(9, 3000), 3000 * MS, places::add);
+
+        assertThat(places.getLast().count()).as("the new twin's count").isEqualTo(oldTwins);
     }
 
     @Test
