@@ -7,10 +7,11 @@
 **Cause.** The status went by the grant and the brokers, and not by whether any audio came.
 
 **Fix.** A WHIP or RTP source is not on air once it has had no packet for a second, and is again with its next. The same test now shows 1.1 s; the next status can be a second later.
-On WebSocket, audio and status share one connection, so nothing changes there.
+That second also runs from the end of a WHIP handshake.
+On WebSocket, audio and status share one connection, and a client may send nothing. But a second test found that a slow uplink had every frame dropped as too old, unnoticed. So it is off air after a second of such packets; that test shows 1.6 s.
 
 **Left.** The client turns to WebSocket only when Chromium gives the connection up, so the room is silent for about 10 s.
 
 **Cost.** An encoder that sends nothing at all in its pauses is not on air during them.
 
-**Test.** `SilentEncoderTest.isNotOnAirUntilTheyComeAgain`.
+**Test.** `SilentRtpTest`, and `SilentEncoderTest.isNotOnAir…`.

@@ -7,6 +7,9 @@
 **Fix.** A stream's first packet also belongs to the encoder that has stopped if it goes on from it: its number is at most 25 ahead, or has kept step with its timestamp.
 A different encoder fits by chance about once in 5,000 times, and is then heard all the same.
 
+**Left.** After comfort noise, or a restart of the encoder from the same port, the numbers do neither, and two or three packets are still repeated. A rule loose enough for those would fit a quarter of all other encoders,
+which the old twin counts apart. The brokers would have to say how old their newest frame is; that was not tried. `RtpStreamTest.soDoesOne…` is expected to fail.
+
 **Cost.** None known.
 
 **Test.** `LaggingTwinTest.aNodeThatRestartsWhile…`, and `RtpStreamTest.aTwinThatBeginsInAPause…`.

@@ -6,30 +6,12 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an encoder is told when its packets stop coming, or its session ends. */
 class SilentEncoderTest {
-    @Test
-    void isNotOnAirUntilTheyComeAgain() throws IOException {
-        Studio studio = new Studio(1);
-        Studio.Encoder encoder = studio.new Encoder('A', 1, 1);
-        studio.run(1000);
-
-        encoder.on = false;
-        studio.run(800);
-        assertThat(encoder.registration.status().onAir()).as("in a pause").isTrue();
-        studio.run(400);
-        assertThat(encoder.registration.status().onAir()).as("after that").isFalse();
-
-        encoder.on = true;
-        studio.run(50);
-        assertThat(encoder.registration.status().onAir()).as("once it is back").isTrue();
-    }
-
     @Test
     void isNotOnAirIfNoneFollowsItsHandshake() throws Exception {
         Show show = new Show(1);
