@@ -66,6 +66,19 @@ class WhepDeleteTest {
         assertDeletedAt(show.owner);
     }
 
+    /** The request has waited out the pause, and is served before the standby's word is read. */
+    @Test
+    @KnownIssue("the players at the standby")
+    void endsThePlayerAsItsFirstServerWakes() {
+        show.edges.pause(show.owner, 4 * Timing.SECOND);
+        show.run(3990);
+
+        show.session.close();
+        show.run(2000);
+
+        assertThat(show.counter(show.standby, "whep_players")).as("the players at the standby").isZero();
+    }
+
     private void restart(Node node) throws Exception {
         show.edges.kill(node);
         show.run(3000);
