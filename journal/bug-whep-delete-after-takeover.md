@@ -10,7 +10,9 @@
 
 **Left.** The URL names the first node. While that is down only the standby can answer, and after a restart it says 404 until the standby has enlisted it again, a second or two later.
 To close that, a node would have to ask its whole cell about every name that it does not know.
+A second test found the same 404 for up to 500 ms after the first node has heard of the takeover. If it wakes from a pause and has yet to hear, it answers 200, and the new owner ignores its word that the player has gone.
+Heeding that word was not tried: a woken node also sends it for players that it has merely lost.
 
 **Cost.** About 45 bytes in a message between nodes, and a name and a map entry for each player on its standby. Not measured.
 
-**Test.** `WhepDeleteTest`. Its `endsThePlayerJustAfter…` shows what is left, and is expected to fail.
+**Test.** `WhepDeleteTest`. Its `endsThePlayerJustAfter…` and `endsThePlayerAsIts…` show what is left, and are expected to fail.

@@ -76,7 +76,9 @@ class WhepDeleteTest {
         show.session.close();
         show.run(2000);
 
-        assertThat(show.counter(show.standby, "whep_players")).as("the players at the standby").isZero();
+        assertThat(show.counter(show.standby, "whep_players"))
+                .as("the players at the standby")
+                .isZero();
     }
 
     private void restart(Node node) throws Exception {
