@@ -9,6 +9,8 @@
 **Fix.** A node counts as dead only if every broker that may carry audio is heard, and misses it (`Rolls.mayBeFed`). A member that hears none of a cell's directory removes none of it while the cell may have a working server. In doubt it answers 503.
 The same reading found that a drained server passed for empty while its directory was silent, though a speaker may be on air through it. While any floor is held, it must now be stopped first.
 
-**Cost.** For the seconds until a dead broker is deposed, a dead cell's nodes cannot be removed, and its servers count as full when a drain is judged. A cell whose whole directory is dead must be drained, or have a new member running, before the old ones are removed.
+At first a drain went by the same rule. A test of the fix found that a dead cell then counted as full while any broker was missed, so its drain got 409. For a drain, one broker's word now does.
 
-**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, `removesNoServerOfASilentCell…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` for the other side.
+**Cost.** While a member misses a broker that has not been deposed, it removes none of a dead cell's servers, unless they are drained and no floor is held. A cell whose whole directory is dead must be drained, or have a new member running, before the old ones are removed.
+
+**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, `removesNoServerOfASilentCell…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` and `drainsADeadCellAtAMember…` for the other side.

@@ -127,7 +127,7 @@ final class RemovalRules {
             throw conflict(DrainRules.whyOnAir(server) + ", or stop this one");
         }
         // A drain moves its listeners, and not a speaker who is on air.
-        if (reports.runsUnseen(server) && (DrainRules.isOpen(catalog, server) || isAnyFloorHeld())) {
+        if (reports.mayRunUnseen(server) && (DrainRules.isOpen(catalog, server) || isAnyFloorHeld())) {
             throw unknown(
                     server.name() + " may be running, and its cell's directory does not say who is on it", "stop it");
         }

@@ -145,6 +145,10 @@ final class Rolls {
                 new DirectoryMessage.Sighting(server, !catalog.hasCaughtUp() || mayBeFed(server)).write(new Writer()));
     }
 
+    boolean isCalledByAny() {
+        return runs.values().stream().anyMatch(this::isCurrent);
+    }
+
     boolean isCalledBy(String broker) {
         Run run = runs.get(broker);
         return run != null && isCurrent(run);

@@ -46,15 +46,20 @@ final class ServerReports {
     }
 
     /** Whether it may be there, with nobody to say who is on it. */
-    boolean runsUnseen(Node server) {
+    boolean mayRunUnseen(Node server) {
         return !reports.containsKey(server.name())
                 && silentCells.contains(server.cell())
                 && rolls.mayBeFed(server.name());
     }
 
+    /** The same, but any one broker's word that it is gone will do, or a dead cell could not be drained while another is away. */
+    boolean runsUnseen(Node server) {
+        return mayRunUnseen(server) && (rolls.hears(server.name()) || !rolls.isCalledByAny());
+    }
+
     /** Whether neither its directory nor its bridges know of it, which a member that hears neither cannot say. */
     boolean isGone(Node server) {
-        return !reports.containsKey(server.name()) && !runsUnseen(server);
+        return !reports.containsKey(server.name()) && !mayRunUnseen(server);
     }
 
     /** A server that runs unseen may be full. */

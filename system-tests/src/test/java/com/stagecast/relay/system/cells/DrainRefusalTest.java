@@ -383,6 +383,37 @@ class DrainRefusalTest {
         }
     }
 
+    @Test
+    void drainsADeadCellAtAMemberThatMissesOneLanesBrokers() {
+        show.seat(5, TWO);
+        show.nodes(ONE).forEach(show.cluster.fleet()::kill);
+        SimNode member = show.cluster.nodes(Role.REGISTRY).getLast();
+        show.cut(
+                member.node(),
+                show.rig.nodes().stream()
+                        .filter(node -> node.has(Role.BROKER) && node.lane() == Lane.B)
+                        .toList());
+        show.runFor(8 * SECOND);
+
+        var answers = show.send(member, "", drainOf(ONE));
+        show.runFor(4 * SECOND);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void keepsSeatsForASilentCellAtAMemberThatHearsNoBroker() {
+        show.seat(24, ONE);
+        show.seat(24, TWO);
+        SimNode member = show.cluster.nodes(Role.REGISTRY).getLast();
+        cutFromBrokersAnd(ONE, member.node());
+
+        var answers = show.send(member, "", drainOf(ONE));
+        show.runFor(4 * SECOND);
+
+        assertThat(answers).singleElement().asString().contains("40 seats for 64 listeners");
+    }
+
     private void cutFromBrokersAnd(String cell, Node member) {
         Set<String> beyond = show.rig.nodes().stream()
                 .filter(node -> node.has(Role.BROKER) || node.cell().equals(cell))
