@@ -109,6 +109,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A backup of a registry that had lost its records replaced the good one](bug-backup-of-nothing.md)
 - [A backup to a pipe replaced the pipe](bug-backup-replaces-pipe.md)
 - [A bad cell kept moving the registry's lead](bug-bad-cell-moves-the-leader.md)
+- [A member of the registry that was cut off removed a live room's only server](bug-blind-member-removes-live-nodes.md)
 - [Losing one broker put the backup on air](bug-broker-loss-swaps-source.md)
 - [A broker that answered the registry but reached no cell was never replaced](bug-broker-that-reaches-no-cell.md)
 - [A step of a browser's clock cost over a second of audio](bug-browser-clock-step.md)
@@ -119,6 +120,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A browser on WebSocket stayed, silent, in a cell without a feed](bug-browser-stays-in-unfed-cell.md)
 - [A group whose disk had been full never elected a leader again](bug-candidate-on-a-full-disk.md)
 - [Removing a cell while a bridge elsewhere was down froze every floor](bug-cell-removal-freezes-the-floor.md)
+- [A group has no leader if only a leaving member has the change of members](bug-change-only-at-a-leaver.md)
 - [Clients went on trusting a revoked node](bug-clients-trust-a-revoked-node.md)
 - [A wrong clock put two joins in the wrong order](bug-clocks-order-joins-wrongly.md)
 - [Reading a cluster of 10,000 nodes held a member for seconds](bug-cluster-read-stalls-registry.md)
@@ -152,7 +154,9 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A place in another cluster's events was not told `missed`](bug-foreign-place-not-missed.md)
 - [A retry applied twice once its key was forgotten](bug-forgotten-key-applies-twice.md)
 - [A frame of no duration threw on every voice server](bug-frame-of-no-duration.md)
+- [A removed listener plays one new frame as a cut ends](bug-frame-overtakes-a-removal.md)
 - [A follower's full disk ran the leader out of memory](bug-full-disk-kills-leader.md)
+- [The node's DTLS goodbye hung ffmpeg](bug-goodbye-hangs-ffmpeg.md)
 - [One old disk forked a group that had been grown from one member](bug-grown-group-forks.md)
 - [A hand-off among thousands of speakers stalled both brokers](bug-hand-off-told-to-every-speaker.md)
 - [Listeners of a reopened room were seated in the ended one as a cut healed](bug-healing-cut-seats-in-ended-room.md)
@@ -163,6 +167,8 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A leader whose disk hung in a snapshot never handed over](bug-hung-disk-stops-group.md)
 - [`init` put both of a cell's lanes on one host](bug-init-puts-both-lanes-on-one-host.md)
 - [`keys issue` did not finish what an interrupted one had begun](bug-interrupted-keys-issue.md)
+- [Ctrl-C during `up` left a node that `down` could not stop](bug-interrupted-up-orphans-a-node.md)
+- [`keys issue` without `cluster.history` brought a retired cluster key back](bug-issue-without-the-history.md)
 - [The drill's judge reported an assignment lost that the directory had](bug-judge-takes-unlisted-for-lost.md)
 - [After a quick change of the cluster key, listeners who lost their server never came back](bug-key-change-strands-listeners.md)
 - [Key files were renamed with no sync of their folder](bug-key-files-not-synced.md)
@@ -170,23 +176,29 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`remove-node` took the last member of a cell's directory](bug-last-directory-member-removed.md)
 - [A broker that came during a pending grant did not carry the holder](bug-late-broker-carries-no-holder.md)
 - [A process that has stood still plays some frames late (narrowed)](bug-late-frames-after-a-pause.md)
+- [A late hello ended a listener's standby without a word](bug-late-hello-ends-the-standby.md)
 - [A restored member that came back late overwrote all that was acknowledged since](bug-late-restore-overwrites.md)
+- [A first frame took over a second in six cells](bug-late-server-delays-joins.md)
 - [One late speaker made a far cell take its brokers for dead](bug-late-speaker-unfeeds-other-rooms.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](bug-leader-and-broker-lost-in-a-hand-off.md)
 - [A new leader led for ever, and took no write](bug-leader-never-ready.md)
 - [`listen --out -` behind a slow reader dropped its last 20 s](bug-listen-drops-its-tail.md)
 - [`listen --out -` left its player behind after a stall](bug-listen-leaves-its-player-behind.md)
 - [A caster whom everybody heard was reported lost](bug-live-speaker-reported-lost.md)
+- [A group's only member waited for a retired one, and nothing said so](bug-lone-member-waits-unseen.md)
 - [A restore of a group of one onto more members was withdrawn](bug-lone-member-withdraws-restore.md)
 - [In a cluster of one cell the vote never moved to the lane's other bridge](bug-lone-vote-never-moves.md)
 - [A phone on a train once heard nothing for 8 s (open)](bug-long-silence-of-a-phone.md)
 - [A speaker's long token did not fit in its hello](bug-long-speaker-token.md)
 - [A lopsided link between regions had frames played late (narrowed)](bug-lopsided-link.md)
+- [Two browser tests failed now and then with a loss of -1](bug-loss-figure-below-zero.md)
 - [A lossy machine beside a paused server cost over 500 ms](bug-lossy-machine-and-paused-server.md)
+- [Loss between brokers and the registry reported connected speakers lost](bug-lossy-roll-call.md)
 - [A lost host kept its cell's directory from forgetting anybody](bug-lost-host-stops-sweeps.md)
 - [With two or three cells, one lying cell can get a fenced speaker played in another (open)](bug-lying-cell-among-three.md)
 - [Some of a mass ban got 200 and heard on](bug-mass-removal-heard-on.md)
 - [Anybody could read a node's metrics](bug-metrics-open-to-all.md)
+- [With two of three cells gone, each `remove-cell` said to remove the other first](bug-most-cells-gone.md)
 - [A listener who changed servers through loss was off the list](bug-moving-listener-unlisted.md)
 - [Replacing the authority broke TLS](bug-new-authority-breaks-tls.md)
 - [A room that had got 201 was said not to exist](bug-new-room-said-not-to-exist.md)
@@ -197,6 +209,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A far phone that had not reached its standby lost over 500 ms](bug-old-hello-dates-a-standby.md)
 - [An older `jwks.json` brought a retired token key back](bug-old-key-set-trusted-again.md)
 - [A replaced speaker came back, took the air and ended its successor](bug-old-speaker-ends-the-new.md)
+- [A browser speaker that had lost UDP was told that it was on air](bug-on-air-without-udp.md)
 - [One wrong wall clock undid removals and cut drains short](bug-one-clock-dates-all.md)
 - [`init` put a small cell's assignments on one disk](bug-one-disk-holds-a-directory.md)
 - [One host with no token could block a node's joins](bug-one-host-blocks-joins.md)
@@ -221,12 +234,14 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A power cut that saved sectors out of order counted as damage](bug-power-cut-counts-as-damage.md)
 - [The presence recipe dropped listeners who were still there](bug-presence-drops-listeners.md)
 - [Presence lost events without saying `missed`](bug-presence-never-says-missed.md)
+- [A few readers of one room's presence got other rooms' reads refused](bug-presence-takes-all-reads.md)
 - [The registry's probe made a broker forget that it was behind](bug-probe-hides-newer-catalog.md)
 - [A read could take over the promised 3 s](bug-read-over-three-seconds.md)
 - [A cell that was removed, and added again on new nodes, never got a directory](bug-readded-cell-never-starts.md)
 - [Many readers of a list made a healthy cell silent](bug-readers-silence-a-cell.md)
 - [A listener who had been let back in ended with REMOVED](bug-readmitted-listener-removed.md)
 - [A restarted broker was ready before it carried its lane](bug-ready-before-carrying.md)
+- [The presence recipe could be read as waiting for a dead cell](bug-recipe-waits-for-a-dead-cell.md)
 - [A recovery rolled a running majority back](bug-recover-beside-live-majority.md)
 - [A recovery of five members with two survivors never ended](bug-recover-five-never-starts.md)
 - [A registry with 100,000 rooms never came back from a recovery](bug-recovery-drowns-in-barriers.md)
@@ -242,7 +257,9 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A removal got 200 while a cell that could not be heard played on](bug-removed-listener-hears-on.md)
 - [A removed node is trusted until it is revoked](bug-removed-node-still-trusted.md)
 - [A removed WHEP player heard on from its standby](bug-removed-player-hears-its-standby.md)
+- [A replaced WHEP player heard on after its participant's removal](bug-removed-player-lingers.md)
 - [A repeated webhook post could hold more events, under a new id](bug-repeated-post-changes.md)
+- [Repeats of one RTP registration ended another](bug-repeats-evict-the-backup.md)
 - [A directory that had been replaced, and still ran, took joins and answered for its cell](bug-replaced-directory-returns.md)
 - [A grown group's first member founded a second when its disk was replaced as it ran](bug-replaced-disk-founds-again.md)
 - [An entry that replaced a synced one was acknowledged before its own sync](bug-replaced-entry-acknowledged-early.md)
@@ -260,6 +277,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Revocations that ran at the same time overwrote each other](bug-revocations-lost.md)
 - [A role's thread ended while its process lived](bug-role-dies-and-process-lives.md)
 - [Drains went unanswered or were refused for empty rooms, and the overview missed small rooms](bug-rooms-counted-one-by-one.md)
+- [A roster lacked a phone that came back after its owner had used another device](bug-roster-lacks-returning-phone.md)
 - [A backup RTP encoder displaced a healthy one](bug-rtp-backup-displaces-the-caster.md)
 - [An RTP registration did not outlive its node](bug-rtp-registration-lost-in-a-restart.md)
 - [A repeated RTP registration left its first `Location` dead](bug-rtp-repeat-kills-location.md)
@@ -291,10 +309,12 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`records status` succeeded with a member cut off](bug-status-passes-cut-off-member.md)
 - [A stock WHEP player outlived one lost server and no second](bug-stock-player-outlives-one-loss.md)
 - [A stock WHEP player went silent after its standby had adopted it](bug-stock-player-shut-out.md)
+- [A member of a Raft group could never finish closing](bug-stop-hangs.md)
 - [An ordinary stop logged a bug](bug-stop-logs-a-bug.md)
 - [`stop-waiting` on a disk that was put back from an image loses writes (open)](bug-stop-waiting-on-an-image.md)
 - [A lease woke from a suspend as young as it had fallen asleep](bug-suspend-stops-the-clock.md)
 - [Each takeover added the other source's sequence to the count](bug-takeovers-overflow.md)
+- [A test could wait for ever, and the build with it](bug-test-waits-for-ever.md)
 - [A token's distant dates overflowed](bug-token-dates-overflow.md)
 - [A token for another service was accepted](bug-token-for-another-service.md)
 - [A WHEP redirect showed the token in its URL](bug-token-in-a-redirect.md)
@@ -302,17 +322,21 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [One lost host took both lanes of a tunnelled speaker](bug-tunnels-share-a-host.md)
 - [A restarted twin followed the backup](bug-twin-follows-the-backup.md)
 - [An RTP twin that lost a packet before a pause played the next one again](bug-twin-repeats-a-frame.md)
+- [An RTP twin that restarted while its encoder paused played packets twice](bug-twin-restarted-in-a-pause.md)
 - [One participant heard in two cells, and was counted twice](bug-two-devices-in-two-cells.md)
 - [Two members of three wait for the third](bug-two-of-three-wait.md)
 - [Two tests of joins passed by their seeds' luck](bug-two-tests-of-luck.md)
 - [Unfinished requests with no token filled a node's memory](bug-unfinished-requests-fill-memory.md)
 - [The unit allowed fewer descriptors than the node allows connections](bug-unit-has-too-few-descriptors.md)
 - [The SDK said that a room had ended when it was merely unknown](bug-unknown-room-said-to-have-ended.md)
+- [A follower left its group for 2 s over a snapshot that it did not need](bug-unneeded-snapshot.md)
 - [Two `up` at once left nodes that `down` could not find](bug-up-twice-orphans-nodes.md)
 - [RTP twins that had waited for the floor played packets twice](bug-waiting-twins-count-apart.md)
 - [One odd answer stopped a webhook for good](bug-webhook-stops-for-good.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](bug-webrtc-without-standby.md)
+- [After a takeover, a WHEP session could not be deleted](bug-whep-delete-after-takeover.md)
 - [A repeated DTLS flight stopped ffmpeg's audio](bug-whip-repeat-stops-ffmpeg.md)
 - [A WHIP encoder that kept restarting evicted a waiting RTP registration](bug-whip-restarts-evict-rtp.md)
 - [A registry that had lost every disk began a new catalog beside running nodes](bug-wiped-registry-seeds-afresh.md)
+- [A node that had refused to start still wrote to its folder](bug-write-after-refused-start.md)
 - [Restoring the wrong backup, and then the right one, let removed participants back in](bug-wrong-backup-drops-removals.md)

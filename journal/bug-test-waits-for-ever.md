@@ -1,6 +1,6 @@
 # A test could wait for ever, and the build with it
 
-**Found by** continuous integration, which was still running after 90 minutes. Its log did not name the test, so this is the likeliest cause and not a proven one: see also [the hang in closing a log](README.md#bugs).
+**Found by** continuous integration, which was still running after 90 minutes. Its log did not name the test, so this is the likeliest cause and not a proven one: [a member could also hang as it closed](bug-stop-hangs.md).
 
 **How it showed.** Under load, `OperatorTest.outlivesAPowerCutInAChangeOfMembers` stood still in 3 of about 35 runs.
 
