@@ -167,11 +167,7 @@ final class Rolls {
 
     /** Whether this member would know if one of the room's speakers came or went. */
     boolean oversees(Room room) {
-        return oversees(room, false);
-    }
-
-    private boolean oversees(Room room, boolean onlyItsHolder) {
-        return env.nowNs() < after(calledUntilNs(room, onlyItsHolder), 1);
+        return env.nowNs() < after(calledUntilNs(room), 1);
     }
 
     Read.Air air(Room room) {
@@ -182,7 +178,7 @@ final class Rolls {
         if (holder != null && env.nowNs() < holder.untilNs()) {
             return env.nowNs() < holder.speakingUntilNs() ? Read.Air.ON_AIR : Read.Air.SILENT;
         }
-        return oversees(room, true) ? Read.Air.LOST : Read.Air.UNKNOWN;
+        return oversees(room) ? Read.Air.LOST : Read.Air.UNKNOWN;
     }
 
     /** Of a room that is on air, and otherwise 0. */
@@ -222,20 +218,16 @@ final class Rolls {
 
     private boolean isOver(Map.Entry<Speaker, Sighting> sighting) {
         Room room = catalog.room(sighting.getKey().room());
-        return room == null || sighting.getValue().untilNs() < calledUntilNs(room, holds(room, sighting.getKey()));
+        return room == null || sighting.getValue().untilNs() < calledUntilNs(room);
     }
 
     private boolean isOverseen(Speaker speaker) {
         Room room = catalog.room(speaker.room());
-        return room != null && oversees(room, holds(room, speaker));
-    }
-
-    private static boolean holds(Room room, Speaker speaker) {
-        return room.floor().isHeldBy(speaker.participant());
+        return room != null && oversees(room);
     }
 
     /** Until when all who may be carrying the room have been heard in full, each for long enough to name everybody. */
-    private long calledUntilNs(Room room, boolean onlyItsHolder) {
+    private long calledUntilNs(Room room) {
         long untilNs = Long.MAX_VALUE;
         for (Lane lane : Lane.values()) {
             Slot slot = catalog.slot(room.slot(lane));
@@ -244,7 +236,7 @@ final class Rolls {
                 untilNs = Math.min(
                         untilNs,
                         run != null && run.lastNs() >= run.completeAtNs()
-                                ? run.whole().lastNs(onlyItsHolder)
+                                ? run.whole().lastNs()
                                 : Long.MIN_VALUE);
             }
         }

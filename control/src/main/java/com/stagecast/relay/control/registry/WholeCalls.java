@@ -8,11 +8,7 @@ final class WholeCalls {
     private long beganNs;
     private int parts;
     private int total;
-
-    private long lastWhole = -1;
-    private long wholeInARow;
-    private long holdersNamedNs = Long.MIN_VALUE;
-    private long allNamedNs = Long.MIN_VALUE;
+    private long lastNs = Long.MIN_VALUE;
 
     void onPart(Census.Part part, long nowNs) {
         if (part.call() != call) {
@@ -23,15 +19,12 @@ final class WholeCalls {
         }
         total = Math.max(total, part.total());
         if (++parts == total) {
-            wholeInARow = call == lastWhole + 1 ? wholeInARow + 1 : 1;
-            lastWhole = call;
-            holdersNamedNs = beganNs;
-            allNamedNs = wholeInARow >= part.longestWait() ? beganNs : allNamedNs;
+            lastNs = beganNs;
         }
     }
 
-    /** When it was last known to have named all who are there. Each call names the holders, and the rest take turns. */
-    long lastNs(boolean onlyHolders) {
-        return onlyHolders ? holdersNamedNs : allNamedNs;
+    /** When the last whole one began. */
+    long lastNs() {
+        return lastNs;
     }
 }
