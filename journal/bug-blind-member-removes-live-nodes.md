@@ -7,10 +7,13 @@
 **Cause.** The member that takes a call judges it, and it took a node that it did not hear for dead. The simulation showed the same for a cell's last bridge. A broker was never judged so.
 
 **Fix.** A node counts as dead only if every broker that may carry audio is heard, and misses it (`Rolls.mayBeFed`). A member that hears none of a cell's directory removes none of it while the cell may have a working server. In doubt it answers 503.
-The same reading found that a drained server passed for empty while its directory was silent, though a speaker may be on air through it. While any floor is held, it must now be stopped first.
+
+**Tried and undone.** A drained server passes for empty while its directory is silent, though a speaker may be on air through it. Refusing its removal while any floor was held
+kept a drained cell that was cut off with a broker from being removed, and `BarrierTest.stillBlocksTheVoters…` failed. The refusal also protected nobody, since that speaker needs only the brokers:
+on real processes, an RTP caster was heard on in another cell for the 35 s that were watched, with a longest gap of 31 ms after `remove-node` and 44 ms after `remove-cell` (one run each).
 
 At first a drain went by the same rule. A test of the fix found that a dead cell then counted as full while any broker was missed, so its drain got 409. For a drain, one broker's word now does.
 
-**Cost.** While a member misses a broker that has not been deposed, it removes none of a dead cell's servers, unless they are drained and no floor is held. A cell whose whole directory is dead must be drained, or have a new member running, before the old ones are removed.
+**Cost.** While a member misses a broker that has not been deposed, it removes none of a dead cell's servers, unless they are drained. A cell whose whole directory is dead must be drained, or have a new member running, before the old ones are removed.
 
-**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, `removesNoServerOfASilentCell…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` and `drainsADeadCellAtAMember…` for the other side.
+**Tests.** `DrainRefusalTest.takesNoCellsLastNodeForDead…`, `removesNoRunningServerOfASilentCell…`, and `removesTheNodesOfADeadCellThoughABrokerDiedWithIt` and `drainsADeadCellAtAMember…` for the other side.

@@ -126,16 +126,11 @@ final class RemovalRules {
         if (reports.isOnAir(server)) {
             throw conflict(DrainRules.whyOnAir(server) + ", or stop this one");
         }
-        // A drain moves its listeners, and not a speaker who is on air.
-        if (reports.mayRunUnseen(server) && (DrainRules.isOpen(catalog, server) || isAnyFloorHeld())) {
+        // A speaker who is on air through it needs only the brokers, and is heard on until the node is stopped.
+        if (reports.mayRunUnseen(server) && DrainRules.isOpen(catalog, server)) {
             throw unknown(
-                    server.name() + " may be running, and its cell's directory does not say who is on it", "stop it");
+                    server.name() + " may be running, and its cell's directory does not say who is on it", "drain it");
         }
-    }
-
-    private boolean isAnyFloorHeld() {
-        return catalog.rooms().values().stream()
-                .anyMatch(room -> !room.floor().speaker().isEmpty());
     }
 
     private boolean isHeard(Node bridge) {

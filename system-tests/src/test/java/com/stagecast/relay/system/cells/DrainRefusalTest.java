@@ -282,21 +282,15 @@ class DrainRefusalTest {
     }
 
     @Test
-    void removesNoServerOfASilentCellUntilItHasStoppedSinceASpeakerMayBeOnIt() {
+    void removesNoRunningServerOfASilentCellUntilItIsDrained() {
         List<Fan> fans = show.seat(5, ONE);
         Node server = show.serverOf(fans.getFirst());
         silence(ONE);
 
         assertThat(show.cluster.call(new Write.RemoveNode(server.name())))
                 .asString()
-                .contains("UNAVAILABLE", "stop it first");
+                .contains("UNAVAILABLE", "drain it first");
         show.cluster.ok(drainOf(server));
-        assertThat(show.cluster.call(new Write.RemoveNode(server.name())))
-                .as("drained")
-                .asString()
-                .contains("UNAVAILABLE", "stop it first");
-        show.cluster.fleet().kill(server);
-        show.runFor(5 * SECOND);
         show.cluster.ok(new Write.RemoveNode(server.name()));
     }
 
