@@ -92,6 +92,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The final at its full size, and the stampede that was in its way](the-final-at-full-size.md)
 - [Climbing from one machine to a full cell](climbing-to-a-cell.md)
 - [The runs of 0.1.0](runs-of-0.1.0.md)
+- [The outside check's own faults](outside-check.md)
 
 ## Bugs
 
