@@ -68,7 +68,7 @@ public record ClusterDir(Path path) {
             secrets.generate();
         }
         if (!Files.exists(jwksFile())) {
-            SafeFiles.writePublic(jwksFile(), minter().jwks() + "\n");
+            SafeFiles.writePublic(jwksFile(), secrets.minter().jwks() + "\n");
         }
         if (!Files.exists(authorityFile())) {
             SafeFiles.writePublic(authorityFile(), secrets.authorityCertificate());
@@ -119,8 +119,7 @@ public record ClusterDir(Path path) {
     }
 
     public Minter minter() throws IOException {
-        requireSecrets();
-        return secrets().minter();
+        return tokenKeys().minter();
     }
 
     private void requireSecrets() throws IOException {

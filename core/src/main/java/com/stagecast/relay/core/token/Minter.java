@@ -22,8 +22,14 @@ public final class Minter {
     private final byte[] publicKey;
     private final OctetKeyPair jwk;
     private final String header;
+    private final Map<String, String> standing;
 
     public Minter(SigningKey key) {
+        this(key, Map.of());
+    }
+
+    private Minter(SigningKey key, Map<String, String> standing) {
+        this.standing = Map.copyOf(standing);
         secret = key.secret();
         publicKey = key.publicKey();
         try {
@@ -41,7 +47,12 @@ public final class Minter {
                 .toString();
     }
 
-    /** The key set that checks this minter's tokens. */
+    /** One with the same key whose every token has these claims, such as {@code aud}. */
+    public Minter claiming(Map<String, String> claims) {
+        return new Minter(new SigningKey(secret), claims);
+    }
+
+    /** The key set that checks this minter's tokens, but for those that name an audience. */
     public String jwks() {
         return new JWKSet(jwk).toString();
     }
@@ -59,6 +70,7 @@ public final class Minter {
     /** With claims that the relay ignores, as an identity provider's tokens have. */
     public String mint(Claims claims, Map<String, String> others) {
         JWTClaimsSet.Builder builder = new JWTClaimsSet.Builder();
+        standing.forEach(builder::claim);
         others.forEach(builder::claim);
         JWTClaimsSet body = builder.subject(claims.participant())
                 .claim("room", claims.room().isEmpty() ? null : claims.room())

@@ -10,8 +10,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.text.ParseException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Replaces the cluster's own token key in a key set that may also hold a backend's or an identity provider's. Those are
@@ -21,11 +25,25 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
     /** The ids of the keys that went, and of those that stay beside the cluster's own. */
     public record Retirement(List<String> retired, List<String> others) {}
 
-    /** Makes a new key, which is trusted before it is used. */
+    /** Mints with the cluster's own key, for an audience and an issuer that the set trusts it for. */
+    public Minter minter() throws IOException {
+        Minter own = secrets.minter();
+        try {
+            return own.claiming(purposes(own).getFirst());
+        } catch (IOException | IllegalArgumentException e) {
+            return own; // Nodes keep their last good set, and a host that only runs commands needs none.
+        }
+    }
+
+    /** Makes a new key, which is trusted before it is used, and for all that the old one is. */
     public void rotate() throws IOException {
         Minter next = new Minter(SigningKey.generate(new SecureRandom()));
         List<Map<String, Object>> keys = new ArrayList<>(read());
-        keys.add(keyOf(next));
+        for (Map<String, String> purpose : purposes(secrets.minter())) {
+            Map<String, Object> key = new LinkedHashMap<>(keyOf(next));
+            key.putAll(purpose);
+            keys.add(key);
+        }
         List<String> replaced = new ArrayList<>(replaced());
         replaced.add(publicPart(keyOf(secrets.minter())));
         try {
@@ -84,6 +102,20 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
         SafeFiles.writePublic(jwks, set + "\n");
     }
 
+    /** The {@code aud} and {@code iss} of each listing of a key, the plainest first. One that is not listed has neither. */
+    private List<Map<String, String>> purposes(Minter minter) throws IOException {
+        String wanted = publicPart(keyOf(minter));
+        List<Map<String, String>> purposes = read().stream()
+                .filter(key -> publicPart(key).equals(wanted))
+                .map(key -> Stream.of("aud", "iss")
+                        .filter(key::containsKey)
+                        .collect(Collectors.toMap(name -> name, name -> String.valueOf(key.get(name)))))
+                .distinct()
+                .sorted(Comparator.comparingInt(Map::size))
+                .toList();
+        return purposes.isEmpty() ? List.of(Map.of()) : purposes;
+    }
+
     private List<Map<String, Object>> read() throws IOException {
         return parse(Files.readString(jwks));
     }
@@ -95,7 +127,7 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
     private List<Map<String, Object>> parse(String set) {
         try {
             return JwksTokens.membersOfKeys(set);
-        } catch (ParseException e) {
+        } catch (ParseException | RuntimeException e) { // such as a set of "null"
             throw new IllegalArgumentException(jwks + " is not a JSON Web Key Set: " + e.getMessage(), e);
         }
     }

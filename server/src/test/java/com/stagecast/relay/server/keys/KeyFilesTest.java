@@ -33,7 +33,9 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -99,6 +101,41 @@ class KeyFilesTest {
 
         assertThat(List.of(dir.minter(), backend)).allMatch(this::isTrusted);
         assertThat(isTrusted(old)).isFalse();
+    }
+
+    @Test
+    void mintsForTheAudienceAndIssuerThatItsOwnKeyIsTrustedFor() throws IOException {
+        listOwnKeyWith("\"aud\":\"stagecast\",\"iss\":\"shop\",");
+
+        assertThat(isTrusted(dir.minter())).isTrue();
+    }
+
+    @Test
+    void trustsANewKeyForAllThatTheOldOneWasTrustedFor() throws IOException {
+        listOwnKeyWith("\"aud\":\"stagecast\",\"iss\":\"shop\",", "\"aud\":\"radio\",");
+        dir.tokenKeys().rotate();
+        dir.tokenKeys().retire();
+
+        JwksTokens tokens = new JwksTokens(Files.readString(dir.jwksFile()));
+        Minter next = dir.secrets().minter();
+        Claims ann = new Claims("ann", "", Claims.Access.ADMIN, 0, 1000);
+        assertThat(Stream.<Map<String, String>>of(
+                                Map.of("aud", "stagecast", "iss", "shop"),
+                                Map.of("aud", "radio"),
+                                Map.of("aud", "stagecast"),
+                                Map.of())
+                        .map(others -> tokens.accepts(next.mint(ann, others), 0)))
+                .containsExactly(true, true, false, false);
+    }
+
+    @Test
+    void stillMintsWhileTheKeySetIsBrokenAndNodesKeepTheirs() throws IOException {
+        String inForce = Files.readString(dir.jwksFile());
+        Files.writeString(dir.jwksFile(), "{\"keys\": [");
+        Minter minter = dir.minter();
+        Files.writeString(dir.jwksFile(), inForce);
+
+        assertThat(isTrusted(minter)).isTrue();
     }
 
     /** A folder in the certificate's place stops the renewal once it has written the key. */
@@ -255,6 +292,12 @@ class KeyFilesTest {
     private void trustTheBackend() throws IOException {
         String own = Files.readString(dir.jwksFile()).replace("{\"keys\":[", "");
         Files.writeString(dir.jwksFile(), backend.jwks().replace("]}", ",") + own);
+    }
+
+    private void listOwnKeyWith(String... members) throws IOException {
+        String own = dir.minter().jwks().replace("{\"keys\":[{", "").replace("]}", "");
+        List<String> keys = Stream.of(members).map(each -> "{" + each + own).toList();
+        Files.writeString(dir.jwksFile(), "{\"keys\":" + keys + "}");
     }
 
     private boolean isTrusted(Minter minter) {
