@@ -102,7 +102,7 @@ final class Coverage {
     }
 
     /** A bridge that does not report is dead only if it is missed by a broker that we hear. */
-    private boolean mayReach(Node broker, Collection<Node> bridges) {
+    boolean mayReach(Node broker, Collection<Node> bridges) {
         return bridges.stream()
                 .filter(bridge -> bridge.lane() == broker.lane())
                 .anyMatch(bridge -> reports(bridge)
@@ -111,7 +111,7 @@ final class Coverage {
     }
 
     /** For a cell whose room servers are all away there is only the brokers' word, which is older and names no broker. */
-    private boolean reaches(Node broker, Collection<Node> bridges, long forNs) {
+    boolean reaches(Node broker, Collection<Node> bridges, long forNs) {
         boolean reported = bridges.stream().anyMatch(this::reports);
         return bridges.stream()
                 .filter(bridge -> bridge.lane() == broker.lane())

@@ -81,11 +81,13 @@ final class RemovalRules {
     }
 
     private void checkBridge(Node bridge, List<Node> going) {
-        boolean isLast = catalog.nodes(Role.BRIDGE, bridge.cell()).stream()
-                .noneMatch(other -> !going.contains(other) && isHeard(other));
-        if (keepsOpenServer(bridge.cell(), going) && isLast && isHeard(bridge)) {
+        List<Node> others = catalog.nodes(Role.BRIDGE, bridge.cell()).stream()
+                .filter(other -> !going.contains(other) && isHeard(other))
+                .toList();
+        boolean isLast = others.isEmpty();
+        if (keepsOpenServer(bridge.cell(), going) && isHeard(bridge) && (isLast || warden.isNeeded(bridge, others))) {
             throw conflict(bridge.name() + " is the last bridge of its cell that works."
-                    + " Repair another, or drain the cell first");
+                    + " Repair another or its lane, or drain the cell first");
         }
         if (keepsOpenServer(bridge.cell(), going) && isLast && rolls.mayBeFed(bridge.name())) {
             throw unknown(bridge.name() + " may be the last bridge of its cell that works", "drain the cell");

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Decides, on the leader, which brokers lose their slots and which get them. One that may be carrying a room loses its slot
@@ -120,6 +121,18 @@ final class Warden {
                         .allMatch(twin -> standsIn(twin, holder)
                                 && without.stream()
                                         .noneMatch(node -> node.name().equals(twin.broker())));
+    }
+
+    /** Whether a bridge may be bringing its cell rooms that these others are not known to get, on either lane. */
+    boolean isNeeded(Node bridge, List<Node> others) {
+        Predicate<Slot> arrives =
+                slot -> catalog.node(slot.broker()) instanceof Node broker && coverage.reaches(broker, others, 0);
+        return catalog.slots().stream()
+                .filter(slot -> catalog.node(slot.broker()) instanceof Node broker
+                        && coverage.mayReach(broker, List.of(bridge)))
+                .filter(arrives.negate())
+                .anyMatch(slot -> !placement.twins(slot).stream().allMatch(arrives)
+                        || catalog.slots().stream().noneMatch(arrives));
     }
 
     /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */

@@ -332,6 +332,37 @@ class DrainRefusalTest {
         assertRefused(new Write.RemoveNode(bridges.getFirst().name()), "last bridge", fans);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheOnlyBridgeOfACellThatABrokerFeeds(boolean othersBrokersAreDead) {
+        List<Fan> fans = show.seat(5, ONE);
+        Node fed = show.nodes(Role.BRIDGE, ONE).getFirst();
+        Node unfed = show.nodes(Role.BRIDGE, ONE).getLast();
+        List<Node> brokers = show.rig.nodes().stream()
+                .filter(node -> node.has(Role.BROKER) && node.lane() == unfed.lane())
+                .toList();
+        if (othersBrokersAreDead) {
+            brokers.forEach(show.cluster.fleet()::kill);
+        } else {
+            show.cut(unfed, brokers);
+        }
+        show.runFor(8 * SECOND);
+
+        assertRefused(new Write.RemoveNode(fed.name()), "last bridge", fans);
+        show.cluster.ok(new Write.RemoveNode(unfed.name()));
+    }
+
+    @Test
+    void removesOneOfTwoBridgesThatWork() {
+        List<Fan> fans = show.seat(5, ONE);
+
+        show.cluster.ok(
+                new Write.RemoveNode(show.nodes(Role.BRIDGE, ONE).getFirst().name()));
+        show.runFor(2 * SECOND);
+
+        assertThat(fans).allMatch(Fan::hears);
+    }
+
     @Test
     void keepsTheLastMemberOfADirectoryThatWorksUntilItsCellIsDrained() {
         List<Fan> fans = show.seat(5, ONE);
