@@ -42,7 +42,7 @@ public final class ClusterCommand {
     }
 
     /** What a drain has yet to move. The listeners of a cell that does not answer are not known. */
-    private record Progress(long listeners, long slots, long speakers, boolean known) {
+    record Progress(long listeners, long slots, long speakers, boolean known) {
         /** No drain moves a speaker, so one that was forced does not wait for any. */
         boolean isDone(boolean forced) {
             return known && listeners == 0 && slots == 0 && (forced || speakers == 0);
@@ -51,7 +51,9 @@ public final class ClusterCommand {
         @Override
         public String toString() {
             String onAir = speakers == 0 ? "" : "; " + speakers + " on air through it, whom a restart would cut off";
-            return known ? listeners + " listeners and " + slots + " slots left" + onAir : "its cell does not answer";
+            return known
+                    ? listeners + " listeners and " + slots + " slots left" + onAir
+                    : "its cell does not say who is left";
         }
     }
 
@@ -60,9 +62,13 @@ public final class ClusterCommand {
         ClusterInfo cluster = api.call(new Read.GetCluster());
         api.print(cluster);
         for (ClusterInfo.CellInfo cell : cluster.cells()) {
-            if (cell.health() != ClusterInfo.Health.UP) {
+            if (cell.health() == ClusterInfo.Health.DOWN) {
                 api.note("warning: the directory of " + cell.name()
                         + " does not answer, so its listeners and its servers' figures are not known, and read as 0.");
+            } else if (cell.health() == ClusterInfo.Health.UNKNOWN) {
+                api.note(
+                        "warning: the directory of " + cell.name()
+                                + " does not hear the servers whose health is unknown. Their figures are old, and a speaker may be on air through them.");
             }
             long machines = cluster.nodes().stream()
                     .filter(node ->
@@ -153,7 +159,7 @@ public final class ClusterCommand {
             throws IOException, InterruptedException {
         long untilNs = System.nanoTime() + limit.toNanos();
         while (true) {
-            Progress left = progress(api.call(new Read.GetCluster()), drained);
+            Progress left = progress(api.call(new Read.GetCluster()), drained.target(), drained.name());
             api.note(left.toString());
             if (left.isDone(forced)) {
                 return;
@@ -165,22 +171,26 @@ public final class ClusterCommand {
         }
     }
 
-    private static Progress progress(ClusterInfo cluster, Drained drained) {
+    static Progress progress(ClusterInfo cluster, Write.Target target, String name) {
         List<ClusterInfo.NodeInfo> nodes = cluster.nodes().stream()
-                .filter(node ->
-                        drained.name().equals(drained.target() == Write.Target.CELL ? node.cell() : node.name()))
+                .filter(node -> name.equals(target == Write.Target.CELL ? node.cell() : node.name()))
                 .toList();
         return new Progress(
                 nodes.stream().mapToLong(ClusterInfo.NodeInfo::listeners).sum(),
                 cluster.slots().stream()
-                        .filter(slot -> !drained.node.isEmpty()
-                                && List.of(slot.broker(), slot.deposed()).contains(drained.node))
+                        .filter(slot -> target == Write.Target.NODE
+                                && List.of(slot.broker(), slot.deposed()).contains(name))
                         .count(),
                 nodes.stream().mapToLong(node -> node.vitals().onAir()).sum(),
-                cluster.cells().stream()
-                        .filter(cell -> cell.health() != ClusterInfo.Health.UP)
-                        .noneMatch(cell -> nodes.stream()
-                                .anyMatch(node -> node.cell().equals(cell.name())
-                                        && node.roles().contains(Role.VOICE))));
+                nodes.stream()
+                        .filter(node -> node.roles().contains(Role.VOICE))
+                        .allMatch(node -> isKnown(node, cluster)));
+    }
+
+    private static boolean isKnown(ClusterInfo.NodeInfo server, ClusterInfo cluster) {
+        return server.health() != ClusterInfo.Health.UNKNOWN
+                && cluster.cells().stream()
+                        .noneMatch(
+                                cell -> cell.name().equals(server.cell()) && cell.health() == ClusterInfo.Health.DOWN);
     }
 }

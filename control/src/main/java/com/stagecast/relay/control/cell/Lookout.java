@@ -94,6 +94,10 @@ final class Lookout {
         });
     }
 
+    boolean hears(String server) {
+        return silentNs(server) < MISSED_AFTER_NS;
+    }
+
     Vitals vitals(String server) {
         Beat last = heartbeats.get(server);
         return last == null ? Vitals.UNKNOWN : last.word().vitals();
@@ -109,7 +113,7 @@ final class Lookout {
     /** Whether the list is right, as far as anybody that this member hears can tell. */
     boolean isCurrent() {
         return names(Role.VOICE)
-                .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
+                .allMatch(server -> hears(server)
                         ? isOnRecord(server)
                                 && keepsUp(server)
                                 && vitals(server).strayPeers() == 0
@@ -119,7 +123,7 @@ final class Lookout {
     /** Whether it is sure that nobody hears without a claim on record. */
     boolean accountsForAll() {
         return names(Role.VOICE)
-                .allMatch(server -> silentNs(server) < MISSED_AFTER_NS
+                .allMatch(server -> hears(server)
                         ? isOnRecord(server)
                         : isMissedByEveryBridge(server) || isMissedByTheBrokers(server));
     }
@@ -144,7 +148,7 @@ final class Lookout {
     /** The silent servers that a bridge, silent too, may still be feeding. Only that bridge's broker can tell. */
     List<String> unaccounted() {
         return names(Role.VOICE)
-                .filter(server -> silentNs(server) >= MISSED_AFTER_NS && !isMissedByEveryBridge(server))
+                .filter(server -> !hears(server) && !isMissedByEveryBridge(server))
                 .toList();
     }
 

@@ -199,7 +199,8 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public List<Server> servers() {
         return directory.listenersByServer().entrySet().stream()
-                .map(each -> new Server(each.getKey(), each.getValue(), lookout.vitals(each.getKey())))
+                .map(each -> new Server(
+                        each.getKey(), each.getValue(), lookout.vitals(each.getKey()), lookout.hears(each.getKey())))
                 .toList();
     }
 

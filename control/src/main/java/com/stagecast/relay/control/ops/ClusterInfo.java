@@ -20,7 +20,10 @@ public record ClusterInfo(
         List<SlotInfo> slots,
         List<NodeInfo> nodes) {
 
-    /** Whether a node was heard from lately. It is unknown for one in a cell whose directory and bridges are all silent. */
+    /**
+     * Whether a node was heard from lately. It is unknown for one in a cell whose directory and bridges are all silent, and
+     * for a voice server that runs out of its directory's reach, as it then is for that cell.
+     */
     public enum Health {
         UP,
         DOWN,
@@ -41,7 +44,7 @@ public record ClusterInfo(
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}
 
-    /** {@code listeners} and {@code vitals} are those of a voice server that is up in a cell that is up, and otherwise zero. {@code build} is empty unless it is heard. */
+    /** {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty unless it is heard. */
     public record NodeInfo(
             String name,
             Health health,

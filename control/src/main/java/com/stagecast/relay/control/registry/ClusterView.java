@@ -47,8 +47,9 @@ final class ClusterView {
                 .filter(bridge -> rolls.hears(bridge.name()))
                 .map(Node::cell)
                 .collect(Collectors.toSet());
+        ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
         List<ClusterInfo.NodeInfo> nodes = catalog.nodes().stream()
-                .map(node -> describe(node, replies, bridged, buildOf(node, buildsByCell)))
+                .map(node -> describe(node, replies, reports, bridged, buildOf(node, buildsByCell)))
                 .toList();
         Map<String, List<ClusterInfo.NodeInfo>> servers = nodes.stream()
                 .filter(node -> node.roles().contains(Role.VOICE))
@@ -75,9 +76,11 @@ final class ClusterView {
 
     private static ClusterInfo.CellInfo describe(
             Cell cell, List<ClusterInfo.NodeInfo> servers, CellSurvey.Replies<?> replies) {
+        Health ifItAnswers =
+                servers.stream().anyMatch(server -> server.health() == Health.UNKNOWN) ? Health.UNKNOWN : Health.UP;
         return new ClusterInfo.CellInfo(
                 cell.name(),
-                health(replies.byCell().containsKey(cell.name())),
+                replies.byCell().containsKey(cell.name()) ? ifItAnswers : Health.DOWN,
                 servers.stream()
                         .map(server -> server.vitals().canary())
                         .max(Comparator.naturalOrder())
@@ -92,13 +95,17 @@ final class ClusterView {
     }
 
     private ClusterInfo.NodeInfo describe(
-            Node node, CellSurvey.Replies<List<Server>> replies, Set<String> bridged, String build) {
+            Node node,
+            CellSurvey.Replies<List<Server>> replies,
+            ServerReports reports,
+            Set<String> bridged,
+            String build) {
         Optional<Server> server = replies.byCell().getOrDefault(node.cell(), List.of()).stream()
                 .filter(each -> each.name().equals(node.name()))
                 .findFirst();
         Health health = switch (node.roles().getFirst()) {
             case VOICE ->
-                replies.byCell().containsKey(node.cell()) ? health(server.isPresent()) : byBridges(node, bridged);
+                replies.byCell().containsKey(node.cell()) ? health(reports.isSeen(node)) : byBridges(node, bridged);
             case BRIDGE -> health(voters.isHeard(node.name()) || rolls.hears(node.name()));
             case BROKER -> health(brokers.isAnswering(node.name()));
             case REGISTRY, DIRECTORY -> {
@@ -106,9 +113,11 @@ final class ClusterView {
                 yield health(node.name().equals(self) || (link != null && link.isUp()));
             }
         };
+        boolean isOutOfReach =
+                node.has(Role.VOICE) && replies.byCell().containsKey(node.cell()) && reports.runsUnseen(node);
         return new ClusterInfo.NodeInfo(
                 node.name(),
-                health,
+                isOutOfReach ? Health.UNKNOWN : health,
                 build,
                 node.roles(),
                 node.cell(),

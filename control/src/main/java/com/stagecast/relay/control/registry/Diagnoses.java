@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,14 +185,13 @@ final class Diagnoses {
     }
 
     private static Finding server(Read.Assignment found, CellSurvey.Replies<List<Server>> replies) {
-        if (!replies.byCell().containsKey(found.cell())) {
+        Optional<Server> report = replies.byCell().getOrDefault(found.cell(), List.of()).stream()
+                .filter(server -> server.name().equals(found.server()))
+                .findFirst();
+        if (!replies.byCell().containsKey(found.cell()) || report.stream().anyMatch(server -> !server.isHeard())) {
             return new Finding("server", false, found.cell() + " does not say how " + found.server() + " is doing.");
         }
-        Vitals vitals = replies.byCell().getOrDefault(found.cell(), List.of()).stream()
-                .filter(server -> server.name().equals(found.server()))
-                .map(Server::vitals)
-                .findFirst()
-                .orElse(Vitals.UNKNOWN);
+        Vitals vitals = report.map(Server::vitals).orElse(Vitals.UNKNOWN);
         if (!vitals.fed()) {
             return new Finding("server", false, found.server() + " gets nothing from its cell's bridges.");
         }

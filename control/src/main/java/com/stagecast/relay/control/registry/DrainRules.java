@@ -119,10 +119,7 @@ final class DrainRules {
     }
 
     private void checkSeats(List<Node> leaving, List<Node> remaining) {
-        long unseen = leaving.stream()
-                .filter(reports::runsUnseen)
-                .mapToLong(reports::mostListeners)
-                .sum();
+        long unseen = leaving.stream().mapToLong(reports::mostUnlisted).sum();
         long listeners = reports.listeners() + unseen;
         long seats = remaining.stream().mapToLong(Node::seats).sum();
         if (listeners > seats && leaving.stream().anyMatch(node -> reports.mostListeners(node) > 0)) {

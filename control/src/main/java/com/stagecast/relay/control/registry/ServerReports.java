@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** What is known of the voice servers: from their own cell's directory, or while that is silent from its bridges. */
+/** What is known of the voice servers: from their own cell's directory, or while that is silent or does not hear them from its bridges. */
 final class ServerReports {
     private final Map<String, Server> reports = new HashMap<>();
     private final List<String> silentCells;
@@ -33,10 +33,16 @@ final class ServerReports {
                 }));
     }
 
+    /** Whether its directory lists it, and its figures are of now. */
+    boolean isSeen(Node server) {
+        Server report = reports.get(server.name());
+        return report != null && report.isHeard();
+    }
+
     /** A server with no listeners asks for no room, so it cannot tell that its bridges are gone. */
     boolean works(Node server) {
         Server report = reports.get(server.name());
-        return report != null && report.vitals().fed() && bridged.contains(server.cell());
+        return report != null && report.isHeard() && report.vitals().fed() && bridged.contains(server.cell());
     }
 
     /** Whether a speaker who has the floor is known to come in through it. */
@@ -47,9 +53,7 @@ final class ServerReports {
 
     /** Whether it may be there, with nobody to say who is on it. */
     boolean mayRunUnseen(Node server) {
-        return !reports.containsKey(server.name())
-                && silentCells.contains(server.cell())
-                && rolls.mayBeFed(server.name());
+        return !isSeen(server) && silentCells.contains(server.cell()) && rolls.mayBeFed(server.name());
     }
 
     /** The same, but any one broker's word that it is gone will do, or a dead cell could not be drained while another is away. */
@@ -59,19 +63,20 @@ final class ServerReports {
 
     /** Whether neither its directory nor its bridges know of it, which a member that hears neither cannot say. */
     boolean isGone(Node server) {
-        return !reports.containsKey(server.name()) && !mayRunUnseen(server);
+        return !isSeen(server) && !mayRunUnseen(server);
     }
 
-    /** A server that runs unseen may be full. */
     long mostListeners(Node server) {
         Server report = reports.get(server.name());
-        if (report != null) {
-            return report.listeners();
-        }
-        return runsUnseen(server) ? server.seats() : 0;
+        return report != null ? report.listeners() : mostUnlisted(server);
     }
 
-    /** Of all servers but those that run unseen. */
+    /** A server that runs unseen, and that no directory lists, may be full. */
+    long mostUnlisted(Node server) {
+        return !reports.containsKey(server.name()) && runsUnseen(server) ? server.seats() : 0;
+    }
+
+    /** Of all servers that are listed. */
     long listeners() {
         return reports.values().stream().mapToLong(Server::listeners).sum();
     }

@@ -12,8 +12,8 @@ public interface CellRecords {
     /** A listener's assignment to this cell, with the live voice server that claims it, or the empty name. */
     record Seat(String participant, long generation, String server) {}
 
-    /** A live voice server. */
-    record Server(String name, long listeners, Vitals vitals) {}
+    /** A voice server on record. Unless it {@code isHeard}, the figures are from before it died or was cut off. */
+    record Server(String name, long listeners, Vitals vitals, boolean isHeard) {}
 
     /**
      * How an assignment stands for presence.

@@ -62,16 +62,20 @@ public sealed interface Question<R> {
     record Servers() implements Question<List<CellRecords.Server>> {
         @Override
         public void writeReply(Writer out, List<CellRecords.Server> reply) {
-            out.list(reply, (w, each) -> each.vitals().write(w.text(each.name()).varint(each.listeners())));
+            out.list(
+                    reply,
+                    (w, each) -> each.vitals()
+                            .write(w.text(each.name()).varint(each.listeners()))
+                            .bool(each.isHeard()));
             reply.forEach(each -> out.choice(each.vitals().canary()));
         }
 
         @Override
         public List<CellRecords.Server> readReply(Reader in) {
-            List<CellRecords.Server> servers =
-                    new ArrayList<>(in.list(r -> new CellRecords.Server(r.text(), r.count(), Vitals.read(r))));
+            List<CellRecords.Server> servers = new ArrayList<>(
+                    in.list(r -> new CellRecords.Server(r.text(), r.count(), Vitals.read(r), r.bool())));
             servers.replaceAll(each -> new CellRecords.Server(
-                    each.name(), each.listeners(), each.vitals().with(CanaryState.read(in))));
+                    each.name(), each.listeners(), each.vitals().with(CanaryState.read(in)), each.isHeard()));
             return servers;
         }
     }

@@ -218,7 +218,7 @@ class CellSurveyTest {
 
     @Test
     void takesNoCellsWordAboutAnothersNodes() {
-        west.servers.add(new CellRecords.Server("node-7", 99, Vitals.UNKNOWN));
+        west.servers.add(new CellRecords.Server("node-7", 99, Vitals.UNKNOWN, true));
         west.report("node-6");
 
         List<ClusterInfo.NodeInfo> nodes = ok(new Read.GetCluster()).nodes().subList(5, 7);
