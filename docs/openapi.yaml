@@ -531,7 +531,7 @@ components:
     Generation: { type: integer, description: Rises with each of a listener's assignments. }
     SilentCells: { type: array, items: { type: string }, description: "Cells that did not answer and are left out, or whose part may be out of date." }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
-    Health: { type: string, enum: [up, down, unknown] }
+    Health: { type: string, enum: [up, down, unknown], description: "A voice server that runs but is cut from its directory is unknown, and so is its cell." }
     Lane: { type: string, enum: [a, b] }
     DrainWithin: { type: integer, minimum: 0, maximum: 86400000 }
     DrainForce: { type: boolean, default: false, description: "Drain even if listeners have nowhere to go, or a speaker is on air through its edge. Without this that is a `conflict`." }
@@ -645,7 +645,7 @@ components:
               listeners: { type: integer }
               vitals:
                 type: object
-                description: Those of a voice server that is up in a cell that is up, and otherwise zero.
+                description: Current only for a voice server that is up in a cell that is not down, and otherwise old or zero.
                 properties:
                   fed: { type: boolean, description: Whether it is getting audio from a bridge. }
                   load_percent: { type: integer }
