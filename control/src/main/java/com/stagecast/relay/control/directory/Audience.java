@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,11 +95,11 @@ final class Audience {
     }
 
     /** Forgets the assignments that lapsed before a sweep, and says how many there were. */
-    int forgetLapsedBefore(long sweep, Consumer<Assignment> onForgotten) {
+    int forgetLapsedBefore(long sweep, BiConsumer<String, Assignment> onForgotten) {
         int before = lapsed.size();
         while (!lapsed.isEmpty() && lapsed.firstEntry().getValue().lapsedAtSweep() < sweep) {
             String participant = lapsed.pollFirstEntry().getKey();
-            onForgotten.accept(Objects.requireNonNull(assignments.remove(participant)));
+            onForgotten.accept(participant, Objects.requireNonNull(assignments.remove(participant)));
             weight -= Weight.ofAssignment(participant);
         }
         return before - lapsed.size();

@@ -42,10 +42,14 @@ public final class Directory implements ReplicatedState {
 
     private static final int SWEEPS_KEPT = 6;
 
+    /** A settled generation that ends no session. */
+    private static final long NONE_SETTLED = 1;
+
     private final Watcher watcher;
     private final int maxAssignments;
     private final NavigableMap<String, Tenure> tenures = new TreeMap<>();
     private final NavigableMap<Long, Audience> rooms = new TreeMap<>();
+    private Forgotten forgotten = new Forgotten();
     private long lastTenure;
     private long lastEvent;
     private long era;
@@ -210,18 +214,22 @@ public final class Directory implements ReplicatedState {
                 new Writer().u8(FORMAT).varint(lastTenure).varint(lastEvent).varint(sweeps);
         out.list(tenures.values(), (to, tenure) -> tenure.write(to));
         long name = era;
-        long forgotten = forgottenMark;
+        long mark = forgottenMark;
+        Forgotten seats = forgotten.copy();
         Map<Long, Audience.Copy> audiences = new TreeMap<>();
         rooms.forEach((room, audience) -> audiences.put(room, audience.copy()));
         return stream -> {
             Writer whole = new Writer().raw(out.toBytes());
             whole.list(audiences.entrySet(), (to, room) -> room.getValue().write(to.varint(room.getKey())));
-            if (name != 0 || audiences.values().stream().anyMatch(Audience.Copy::hasContests)) {
+            if (name != 0 || !seats.isEmpty() || audiences.values().stream().anyMatch(Audience.Copy::hasContests)) {
                 whole.varint(name);
                 audiences.values().forEach(audience -> audience.writeContests(whole));
             }
-            if (forgotten != 0) {
-                whole.varint(forgotten);
+            if (mark != 0 || !seats.isEmpty()) {
+                whole.varint(mark);
+            }
+            if (!seats.isEmpty()) {
+                seats.write(whole);
             }
             stream.write(whole.array(), 0, whole.length());
         };
@@ -251,6 +259,7 @@ public final class Directory implements ReplicatedState {
                 rooms.values().forEach(audience -> audience.readContests(in, byId));
             }
             forgottenMark = in.remaining() > 0 ? in.varint() : 0;
+            forgotten = in.remaining() > 0 ? Forgotten.read(in) : new Forgotten();
         } catch (MalformedException e) {
             throw new IOException("cannot read the directory's snapshot: " + e.getMessage(), e);
         }
@@ -301,10 +310,12 @@ public final class Directory implements ReplicatedState {
         } else if (asked.highest() > 0 && assignments < mostAssignments) {
             assignments++;
             weight += Weight.ofAssignment(seat.participant());
-            // A first join has no session to spare, so it is settled at once, which saves it a second commit.
-            Seat.Stake first = asked.held() == 0 ? new Seat.Stake(seat, asked.bid(), 0) : asked;
+            // A join with no session to spare, not even one that a ticket could bring back, is settled at once,
+            // which saves it a second commit.
+            boolean isFirstJoin = asked.held() == 0 && !forgotten.mayHave(seat);
+            Seat.Stake first = isFirstJoin ? new Seat.Stake(seat, asked.bid(), 0) : asked;
             // A ticket may bring back a generation that is below a departure which has been forgotten.
-            Assignment none = Assignment.unclaimed(first.held()).marked(forgottenMark);
+            Assignment none = Assignment.unclaimed(Math.max(NONE_SETTLED, first.held())).marked(forgottenMark);
             store(seat, none, none.staked(tenure, first));
         }
     }
@@ -366,15 +377,16 @@ public final class Directory implements ReplicatedState {
 
     private void sweep() {
         sweeps++;
-        rooms.values()
-                .forEach(audience ->
-                        assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT, this::onForgotten));
+        forgotten.onSweep(sweeps);
+        rooms.forEach((room, audience) -> assignments -= audience.forgetLapsedBefore(
+                sweeps - SWEEPS_KEPT, (name, assignment) -> onForgotten(new Seat(room, name), assignment)));
         rooms.values().removeIf(audience -> audience.size() == 0);
         weigh();
     }
 
-    /** Until the era has a name, nobody has read presence. */
-    private void onForgotten(Assignment assignment) {
+    private void onForgotten(Seat seat, Assignment assignment) {
+        forgotten.add(seat);
+        // Until the era has a name, nobody has read presence.
         forgottenMark = era == 0 ? 0 : Math.max(forgottenMark, assignment.mark());
     }
 

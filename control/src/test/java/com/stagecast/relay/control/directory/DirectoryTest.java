@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.directory;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -17,6 +18,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest implements Directory.Watcher {
     private static final long ROOM = 7;
@@ -133,16 +136,40 @@ class DirectoryTest implements Directory.Watcher {
     }
 
     @Test
-    void keepsAnUnclaimedAssignmentForSixWholeSweepsAndThenNothingOfIt() throws IOException {
+    void keepsAnUnclaimedAssignmentForSixWholeSweepsAndThenOneBitWhileItsTicketMayBeGoodAndThenNothing() throws IOException {
         int emptyBytes = snapshot(directory).length;
         claim("a", ANA.at(10));
         claim("a", ANA.at(0));
-        Stream.generate(Command.Sweep::new).limit(6).forEach(sweep -> apply(directory, sweep));
+        sweep(6);
         assertThat(directory.assignment(ROOM, "ana")).isNotNull();
 
         apply(directory, new Command.Sweep());
         assertThat(directory.rooms()).isEmpty();
+        assertThat(snapshot(directory)).asString(ISO_8859_1).doesNotContain("ana");
+
+        sweep(2 * Forgotten.SWEEPS_KEPT);
         assertThat(snapshot(directory)).hasSize(emptyBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 22, 23, 29})
+    void takesAJoinForOnlyABidWhileATicketMayBringAnEarlierSessionBack(int sweepsBefore) throws IOException {
+        sweep(sweepsBefore);
+        claim("a", ANA.at(10));
+        claim("a", ANA.at(0));
+        sweep(31);
+        directory.restore(new ByteArrayInputStream(snapshot(directory)));
+        assertThat(directory.assignment(ROOM, "ana")).isNull();
+
+        apply(directory, nextStakes("b", bid(ANA, 20)));
+        assertThat(serverOf(ANA)).isEqualTo("b");
+        claim("a", ANA.at(10));
+        assertThat(directory.verdict(bid(ANA, 10))).isEqualTo(10);
+
+        claim("b", ANA.at(20));
+        assertThat(directory.tenure("a").replaced(9)).containsExactly(ANA.at(20));
+        apply(directory, nextStakes("b", bid(BO, 30)));
+        assertThat(directory.verdict(bid(BO, 30))).as("a newcomer's").isEqualTo(30);
     }
 
     @Test
@@ -203,6 +230,10 @@ class DirectoryTest implements Directory.Watcher {
         assertThatIOException()
                 .isThrownBy(() -> directory.restore(new ByteArrayInputStream(new byte[] {2})))
                 .withMessageContaining("format 2");
+    }
+
+    private void sweep(int times) {
+        Stream.generate(Command.Sweep::new).limit(times).forEach(sweep -> apply(directory, sweep));
     }
 
     private Command randomCommand(SplittableRandom random, int step) {

@@ -75,6 +75,27 @@ class GivenUpJoinTest {
         show.assertListsExactly(phones);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void norOneWhoseAssignmentIsForgottenWhileItsTicketIsGood(int backAfterSeconds) {
+        Show show = new Show(Scale.of(1, 3, 100), 3);
+        List<Fan> phones = show.seat(5, ONE);
+        phones.forEach(fan -> fan.phone.pause());
+        show.runFor(90 * SECOND);
+        assertThat(show.total(Role.DIRECTORY, "directory_assignments")).isZero();
+        Injection outage = show.inject(Kind.PAUSE, show.nodes(Role.DIRECTORY, ONE));
+        List<Fan> laptops = again(show, phones);
+        show.runFor(4 * SECOND);
+        laptops.forEach(Fan::leave);
+        outage.undo().run();
+        show.runFor(backAfterSeconds * SECOND);
+        phones.forEach(fan -> fan.phone.resume());
+        show.runFor(5 * SECOND);
+
+        assertThat(phones).allMatch(Fan::hears);
+        show.assertListsExactly(phones);
+    }
+
     private static List<Fan> again(Show show, List<Fan> fans) {
         return fans.stream()
                 .map(fan -> show.join(fan.name, ListenerOptions.DEFAULT))
