@@ -51,8 +51,12 @@ final class CellSurvey implements Cells {
     private final Writer out = new Writer();
     private long checkAtNs = Long.MAX_VALUE;
 
-    /** The replies by cell, and the cells that gave none or could not vouch for theirs. */
-    record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells) {}
+    /**
+     * The replies by cell, and the cells that gave none or could not vouch for theirs.
+     *
+     * @param areFarApart whether one of several came only after its cell was asked again
+     */
+    record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells, boolean areFarApart) {}
 
     private final class Survey<R> {
         final long nonce = env.random().nextLong();
@@ -65,6 +69,8 @@ final class CellSurvey implements Cells {
         final SortedSet<String> silent = new TreeSet<>();
         final Consumer<Replies<R>> done;
         long askAtNs;
+        int timesAsked;
+        boolean areFarApart;
 
         Survey(long latestNs, long against, Consumer<Replies<R>> done) {
             this.against = against;
@@ -84,6 +90,7 @@ final class CellSurvey implements Cells {
                 boolean isCurrent = whole.bool();
                 boolean mayLackSome = whole.list(Reader::text).stream().anyMatch(mayBeFed);
                 replies.put(from.cell(), question.readReply(whole));
+                areFarApart = timesAsked > 1 && replies.size() > 1;
                 if (!isCurrent || mayLackSome) {
                     silent.add(from.cell());
                 }
@@ -99,6 +106,7 @@ final class CellSurvey implements Cells {
         }
 
         void ask() {
+            timesAsked++;
             askAtNs = Math.min(deadlineNs, env.nowNs() + ASK_AGAIN_NS);
             for (Link link : awaited()) {
                 partsAskedFor.put(link, ReplyParts.MAX_PARTS);
@@ -111,7 +119,7 @@ final class CellSurvey implements Cells {
                 open.remove(nonce);
                 openAgainst.computeIfPresent(against, (_, count) -> count == 1 ? null : count - 1);
                 silent.addAll(unanswered.keySet());
-                done.accept(new Replies<>(replies, List.copyOf(silent)));
+                done.accept(new Replies<>(replies, List.copyOf(silent), areFarApart));
             }
         }
     }

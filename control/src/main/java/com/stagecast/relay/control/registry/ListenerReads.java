@@ -1,15 +1,21 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.registry.CellSurvey.Replies;
 import com.stagecast.relay.control.uplink.CellRecords.Seat;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Room;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Answers questions about a room's listeners, whom only the cells know, by merging what the cells reply. */
 final class ListenerReads {
@@ -25,7 +31,7 @@ final class ListenerReads {
     }
 
     void counts(Room room, Consumer<Read.Counts> done) {
-        survey.<Long>ask(_ -> new Question.Count(room.id()), replies -> {
+        ask(new Question.Count(room.id()), Math::max, replies -> {
             List<Read.CellCount> cells = replies.byCell().entrySet().stream()
                     .map(each -> new Read.CellCount(each.getKey(), each.getValue()))
                     .toList();
@@ -35,7 +41,7 @@ final class ListenerReads {
     }
 
     void assignment(Room room, String participant, Consumer<Read.Assignment> done) {
-        survey.<List<Seat>>ask(_ -> new Question.Find(room.id(), participant), replies -> {
+        ask(new Question.Find(room.id(), participant), ListenerReads::both, replies -> {
             Read.Listener found = newest(replies).getOrDefault(participant, new Read.Listener(participant, "", 0, ""));
             done.accept(new Read.Assignment(
                     participant, found.cell(), found.generation(), found.server(), replies.silentCells()));
@@ -44,7 +50,7 @@ final class ListenerReads {
 
     /** Each cell gives its first {@code limit} names, among which are the first {@code limit} of all. */
     void listeners(Room room, String after, int limit, Consumer<Read.ListenerPage> done) {
-        survey.<List<Seat>>ask(_ -> new Question.Listeners(room.id(), after, limit), replies -> {
+        ask(new Question.Listeners(room.id(), after, limit), ListenerReads::both, replies -> {
             List<Read.Listener> page = newest(replies).tailMap(after, false).values().stream()
                     .limit(limit)
                     .toList();
@@ -53,7 +59,37 @@ final class ListenerReads {
         });
     }
 
-    private static NavigableMap<String, Read.Listener> newest(CellSurvey.Replies<List<Seat>> replies) {
+    /**
+     * Somebody who changes cells between one cell's reply and another's may be in neither, so replies that are far apart
+     * are asked for again. If the new ones are too, both rounds count: whoever had left a cell in the first is in
+     * another in the second.
+     */
+    private <R> void ask(Question<R> question, BinaryOperator<R> merge, Consumer<Replies<R>> done) {
+        survey.<R>ask(_ -> question, first -> {
+            if (!first.areFarApart()) {
+                done.accept(first);
+                return;
+            }
+            Map<String, Question<R>> again = new TreeMap<>();
+            first.byCell().keySet().forEach(cell -> again.put(cell, question));
+            survey.askFurther(again, second -> done.accept(combine(first, second, merge)));
+        });
+    }
+
+    private static <R> Replies<R> combine(Replies<R> first, Replies<R> second, BinaryOperator<R> merge) {
+        SortedMap<String, R> byCell = new TreeMap<>(second.byCell());
+        BinaryOperator<R> pick = second.areFarApart() ? merge : (later, _) -> later;
+        first.byCell().forEach((cell, reply) -> byCell.merge(cell, reply, pick));
+        SortedSet<String> silent = new TreeSet<>(first.silentCells());
+        silent.addAll(second.silentCells());
+        return new Replies<>(byCell, List.copyOf(silent), second.areFarApart());
+    }
+
+    private static List<Seat> both(List<Seat> later, List<Seat> earlier) {
+        return Stream.concat(later.stream(), earlier.stream()).toList();
+    }
+
+    private static NavigableMap<String, Read.Listener> newest(Replies<List<Seat>> replies) {
         NavigableMap<String, Read.Listener> byName = new TreeMap<>();
         replies.byCell()
                 .forEach((cell, seats) -> seats.forEach(seat -> byName.merge(

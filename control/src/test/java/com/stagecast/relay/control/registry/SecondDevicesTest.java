@@ -129,7 +129,7 @@ class SecondDevicesTest implements Cells {
         NavigableMap<String, R> replies = new TreeMap<>();
         questionsByCell.forEach((cell, question) -> replies.put(cell, (R) reply(cell, question)));
         silent.forEach(replies::remove);
-        env.post(() -> done.accept(new Replies<>(replies, silent)));
+        env.post(() -> done.accept(new Replies<>(replies, silent, false)));
     }
 
     private Object reply(String cell, Question<?> question) {
