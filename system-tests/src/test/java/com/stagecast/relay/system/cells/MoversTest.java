@@ -69,7 +69,7 @@ class MoversTest {
         List<Fan> fans = show.seat(40, OLD);
         for (int i = 0; i < 300; i++) {
             String name = fans.get(i % fans.size()).name;
-            show.cluster.world().after(i * 10 * MS, () -> {
+            show.cluster.world().after(i * MS * 10, () -> {
                 counts.add(show.send(member, "", new Read.GetCounts(ROOM)));
                 pages.add(show.send(member, "", new Read.ListListeners(ROOM, "", 100)));
                 lookUps.add(show.send(member, "", new Read.GetAssignment(ROOM, name)));
