@@ -315,7 +315,8 @@ public final class Directory implements ReplicatedState {
             boolean isFirstJoin = asked.held() == 0 && !forgotten.mayHave(seat);
             Seat.Stake first = isFirstJoin ? new Seat.Stake(seat, asked.bid(), 0) : asked;
             // A ticket may bring back a generation that is below a departure which has been forgotten.
-            Assignment none = Assignment.unclaimed(Math.max(NONE_SETTLED, first.held())).marked(forgottenMark);
+            Assignment none =
+                    Assignment.unclaimed(Math.max(NONE_SETTLED, first.held())).marked(forgottenMark);
             store(seat, none, none.staked(tenure, first));
         }
     }

@@ -136,7 +136,8 @@ class DirectoryTest implements Directory.Watcher {
     }
 
     @Test
-    void keepsAnUnclaimedAssignmentForSixWholeSweepsAndThenOneBitWhileItsTicketMayBeGoodAndThenNothing() throws IOException {
+    void keepsAnUnclaimedAssignmentForSixWholeSweepsAndThenOneBitWhileItsTicketMayBeGoodAndThenNothing()
+            throws IOException {
         int emptyBytes = snapshot(directory).length;
         claim("a", ANA.at(10));
         claim("a", ANA.at(0));

@@ -57,8 +57,9 @@ class MoversTest {
 
     private void delayQuestionsToTheOldCell(long byNs) {
         Address asker = member.node().addressOf(Role.REGISTRY);
-        List<Address> asked =
-                oldDirectory.stream().map(node -> node.addressOf(Role.DIRECTORY)).toList();
+        List<Address> asked = oldDirectory.stream()
+                .map(node -> node.addressOf(Role.DIRECTORY))
+                .toList();
         show.cluster
                 .world()
                 .setNetwork((from, to, _, arriveAfterNs) ->
@@ -89,8 +90,7 @@ class MoversTest {
                 .extracting(page -> page.listeners().size())
                 .as("how many are listed")
                 .containsOnly(fans.size());
-        assertThat(values(counts))
-                .allMatch(count -> count.silentCells().isEmpty() && count.listeners() >= fans.size());
+        assertThat(values(counts)).allMatch(count -> count.silentCells().isEmpty() && count.listeners() >= fans.size());
         assertThat(values(lookUps)).noneMatch(found -> found.server().isEmpty());
     }
 
