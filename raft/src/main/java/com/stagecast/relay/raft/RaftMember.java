@@ -38,6 +38,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.util.ExitUtils;
@@ -260,15 +261,23 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     private CompletableFuture<byte[]> backup(Replica state) {
         CompletableFuture<Void> barrier = new CompletableFuture<>();
-        env.post(() -> proposals.submit(Entry.BARRIER, new byte[0], outcome -> {
-            if (!(outcome instanceof Outcome.Applied)) {
-                barrier.completeExceptionally(new IOException(setup.name() + " does not lead"));
-            } else if (state.isBlank()) {
-                barrier.completeExceptionally(new IOException(setup.group().name() + " has no records to back up"));
-            } else {
-                barrier.complete(null);
-            }
-        }));
+        String group = setup.group().name();
+        env.post(() -> {
+            BooleanSupplier hasLost = state.testForLoss();
+            proposals.submit(Entry.BARRIER, new byte[0], outcome -> {
+                if (!(outcome instanceof Outcome.Applied)) {
+                    barrier.completeExceptionally(new IOException(setup.name() + " does not lead"));
+                } else if (state.isBlank()) {
+                    barrier.completeExceptionally(new IOException(group + " has no records to back up"));
+                } else if (hasLost.getAsBoolean()) {
+                    barrier.completeExceptionally(new IOException(group
+                            + " lacks records that other nodes have had, so it gives no backup: use"
+                            + " `stagecast records restore` or `recover`"));
+                } else {
+                    barrier.complete(null);
+                }
+            });
+        });
         return barrier.thenCompose(_ -> state.capture()).thenApplyAsync(this::archive, Thread::startVirtualThread);
     }
 

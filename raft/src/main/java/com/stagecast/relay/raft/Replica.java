@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -117,6 +118,11 @@ final class Replica {
     /** On the machine's thread. */
     boolean isBlank() {
         return state.isBlank();
+    }
+
+    /** On the machine's thread, as is the test. */
+    BooleanSupplier testForLoss() {
+        return state.testForLoss();
     }
 
     long appliedIndex() {

@@ -85,8 +85,7 @@ final class Lineage {
     }
 
     private boolean isAhead(Role role) {
-        return mesh.links(role).stream()
-                .anyMatch(link -> link.highestVersion() > mesh.catalog().version());
+        return mesh.highestVersion(role) > mesh.catalog().version();
     }
 
     /** The witnesses that are silent, unless most have spoken. */

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What a {@link ReplicatedLog} keeps the same on every member. It depends on nothing but the commands. */
@@ -51,6 +52,14 @@ public interface ReplicatedState {
     /** Whether it lacks even what a new group begins with. A backup of it could only displace a good one. */
     default boolean isBlank() {
         return false;
+    }
+
+    /**
+     * Notes how far other nodes have got by now. Once all that is committed by now has been applied, the result says whether
+     * this state has lost records that they had.
+     */
+    default BooleanSupplier testForLoss() {
+        return () -> false;
     }
 
     /** Replaces the whole state by a snapshot's. */

@@ -139,6 +139,11 @@ public final class Mesh implements Machine {
                         .toList());
     }
 
+    /** The highest catalog version that any peer of this role says it has had, or 0. */
+    public long highestVersion(Role peers) {
+        return links(peers).stream().mapToLong(Link::highestVersion).reduce(0, Math::max);
+    }
+
     public @Nullable Link link(String node, Role peerRole) {
         Link dialed = links.get(new Peer(node, peerRole, true));
         return dialed != null ? dialed : links.get(new Peer(node, peerRole, false));

@@ -138,6 +138,32 @@ class RestoreTest {
     }
 
     @Test
+    void aRegistryThatWasPutBackFromAnImageGivesNoBackup() throws Exception {
+        Node member = issue(FreePorts.forNodes(3), "core", "broker", "cell").getFirst();
+        start("core", "broker", "cell");
+        Path records = dir.records("core", Role.REGISTRY);
+        Path image = folder.resolve("image");
+        stop("core");
+        try (Stream<Path> files = Files.walk(records)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, image.resolve(records.relativize(file)));
+            }
+        }
+        start("core");
+        admin(new Write.CreateRoom(ROOM));
+        awaitEveryCopy();
+
+        stop("core");
+        Files.move(records, folder.resolve("lost"));
+        Files.move(image, records);
+        RunningNode core = RunningNode.start(dir, "core", Hooks.NONE);
+        running.put("core", core);
+        await(() -> core.whyNotReady().toString().contains("lacks records"));
+
+        assertThatIOException().isThrownBy(() -> backUp(member)).withMessageContaining("lacks records");
+    }
+
+    @Test
     void aClusterWhoseNodesWereRenamedBeforeItsFirstStartIsFounded() throws Exception {
         int port = FreePorts.forNodes(3);
         issue(port, "core", "broker", "cell");
@@ -204,7 +230,9 @@ class RestoreTest {
                 try {
                     return admin.backup();
                 } catch (IOException refused) {
-                    assertThat(refused).hasMessageContaining("lead");
+                    if (!String.valueOf(refused.getMessage()).contains("lead")) {
+                        throw refused;
+                    }
                     Thread.sleep(20);
                 }
             }

@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class RegistryState implements ReplicatedState {
     private static final byte[] NO_RESULT = {};
 
     private final NodeContext context;
+    private final Mesh mesh;
     private final Catalog catalog;
     private final CatalogFeed feed;
     private final Observer observer;
@@ -81,6 +83,7 @@ public final class RegistryState implements ReplicatedState {
 
     public RegistryState(NodeContext context, Mesh mesh, Observer observer) {
         this.context = context;
+        this.mesh = mesh;
         this.catalog = mesh.catalog();
         this.feed = mesh.feed();
         this.observer = observer;
@@ -182,7 +185,13 @@ public final class RegistryState implements ReplicatedState {
         return catalog.version() == 0;
     }
 
-    /** A restore lets nobody back in, and gives no vote back to a bridge that has gone. */
+    @Override
+    public BooleanSupplier testForLoss() {
+        long elsewhere = Math.max(mesh.highestVersion(Role.BROKER), mesh.highestVersion(Role.REGISTRY));
+        return () -> catalog.version() < elsewhere;
+    }
+
+    /** A restore lets nobody back in, and gives no vote back to a bridge that has gone. Its barriers wait for voters that have come. */
     @Override
     public List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
         Mesh apart = new Mesh(context, Role.REGISTRY); // never run, so nobody hears of its catalog
