@@ -104,7 +104,7 @@ final class Proposer {
     private void submit() {
         List<Command> batch = new ArrayList<>();
         if (catalog.version() == 0) {
-            batch.add(new Command.Found(context.env().wallMs()));
+            batch.add(Command.Found.at(context.env().wallMs()));
             batch.add(new Command.Seed(FirstCatalog.of(context.seeds())));
         }
         while (!waiting.isEmpty() && batch.size() < MAX_PER_ENTRY) {

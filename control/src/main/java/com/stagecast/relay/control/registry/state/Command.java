@@ -60,7 +60,14 @@ public sealed interface Command {
     record Seed(List<Entry> entries) implements Command {}
 
     /** Goes before a {@link Seed}, and starts the ids of events where no other cluster has them. */
-    record Found(long atMs) implements Command {}
+    record Found(long origin) implements Command {
+        /** A tenth of the rate at which restores leap, so they pass these ids however fast the founder's clock was. */
+        private static final long IDS_PER_MS = 100;
+
+        public static Found at(long wallMs) {
+            return new Found(wallMs * IDS_PER_MS);
+        }
+    }
 
     /** This cell's directory has been seen at work. */
     record Founded(String cell) implements Command {}
@@ -150,7 +157,7 @@ public sealed interface Command {
                         .varint(removedAtMs);
             case File(Lane lane, FiledBookmark bookmark) ->
                 FiledBookmark.write(out.u8(73).choice(lane), bookmark);
-            case Found(long atMs) -> out.u8(80).varint(atMs);
+            case Found(long origin) -> out.u8(83).varint(origin);
             case Founded(String cell) -> out.u8(81).text(cell);
             case NoteHistory(String cell, Cell.History history) ->
                 out.u8(82).text(cell).varint(history.start()).text(history.member());
@@ -186,7 +193,8 @@ public sealed interface Command {
             case 1 -> new Mark(in.u64());
             case 2 -> readCall(in);
             case 3 -> new Seed(in.list(Entry::read));
-            case 80 -> new Found(in.varint());
+            case 80 -> new Found(in.varint() * 1000);
+            case 83 -> new Found(in.varint());
             case 81 -> new Founded(in.text());
             case 82 -> new NoteHistory(in.text(), new Cell.History(in.varint(), in.text()));
             case 4 -> new Pass(in.varint());

@@ -27,7 +27,7 @@ public final class EventLog {
 
     private long forgottenId;
 
-    /** The time at which the cluster was founded, in microseconds, or 0 if an earlier release did that. */
+    /** Where this cluster's ids begin, or 0 if an earlier release founded it. */
     private long origin;
 
     /** The events of one room, or of all with the empty name. */

@@ -305,12 +305,12 @@ public final class RegistryState implements ReplicatedState {
             case Command.Schedule(long fence, long afterNs) -> rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver, long removedAtMs) -> rooms.renew(fence, leaver, removedAtMs);
             case Command.File(Lane lane, FiledBookmark bookmark) -> bookmarks.file(lane, bookmark);
-            case Command.Found(long atMs) -> {
+            case Command.Found(long origin) -> {
                 if (catalog.version() == 0) {
                     if (events.lastGap() == 0) {
                         foundedCells.onNewCluster();
                     }
-                    events.startAfter(events.lastGap() > 0 ? events.lastGap() : atMs * 1000);
+                    events.startAfter(events.lastGap() > 0 ? events.lastGap() : origin);
                 }
             }
             case Command.Founded(String cell) -> {

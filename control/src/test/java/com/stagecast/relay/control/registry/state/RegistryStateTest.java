@@ -332,7 +332,7 @@ class RegistryStateTest {
         state.onRecovered(restoredMs);
         state = restored(bytesOf(state.snapshot()));
 
-        apply(new Command.Found(restoredMs + 5000), new Command.Seed(FirstCatalog.of(NODES)));
+        apply(Command.Found.at(restoredMs + 5000), new Command.Seed(FirstCatalog.of(NODES)));
         long place = state.events().after("", 0, 10).next();
         assertThat(state.events().isForeign(place, state.catalog().version())).isFalse();
         write(new Write.CreateRoom("final"));
