@@ -13,7 +13,9 @@ import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What each write does to nodes and cells, and with them to the lanes' voters. */
@@ -140,6 +142,46 @@ final class ClusterRules {
         }
         formerVoters.removeIf(former -> former.voters().stream()
                 .anyMatch(voter -> !Electorate.isSeconded(List.of(voter)) && !bridges.contains(voter)));
+    }
+
+    /** A lane's present and former voters, less the bridges that have gone. Seconds grant nothing without their bridge. */
+    List<List<String>> electoratesAmong(Lane lane, List<String> bridges) {
+        return electorates(lane)
+                .map(voters -> Electorate.isSeconded(voters) && bridges.contains(voters.getFirst())
+                        ? voters
+                        : voters.stream().filter(bridges::contains).toList())
+                .toList();
+    }
+
+    /** Has every barrier block these too, until they have confirmed a catalog from after the restore. */
+    void awaitVoters(Lane lane, List<String> voters) {
+        if (catalog.version() > 0 && !voters.isEmpty() && electorates(lane).noneMatch(voters::equals)) {
+            // Each is retired by a version of its own. No catalog ever had those just below the restore's.
+            formerVoters.add(new FormerVoters(lane, voters, catalog.version() - formerVoters.size()));
+        }
+    }
+
+    /** The same for the voters that each lane would have if every cell of these bridges had its vote. */
+    void awaitBridges(List<Node> bridges) {
+        for (Lane lane : Lane.values()) {
+            Map<String, String> byCell = new TreeMap<>();
+            for (Node bridge : bridges) {
+                Cell cell = catalog.cell(bridge.cell());
+                String voter = cell == null ? "" : cell.voter(lane);
+                if (bridge.lane() == lane) {
+                    byCell.putIfAbsent(bridge.cell(), voter.isEmpty() ? bridge.name() : voter);
+                }
+            }
+            if (!catalog.voters(lane).containsAll(byCell.values())) {
+                awaitVoters(lane, List.copyOf(byCell.values()));
+            }
+        }
+    }
+
+    private Stream<List<String>> electorates(Lane lane) {
+        return Stream.concat(
+                Stream.of(Electorate.of(catalog, lane)),
+                formerVoters.stream().filter(former -> former.lane() == lane).map(FormerVoters::voters));
     }
 
     void appoint(String name, Lane lane, List<String> seconds) {

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -113,6 +114,12 @@ public sealed interface Command {
     /** The bridges of the cluster file at a restore. Any other that votes in the backup has gone since. */
     record KeepVoters(List<String> bridges) implements Command {}
 
+    /** The records that a restore replaced had these voters, so running brokers may still take leases from them. */
+    record AwaitVoters(Lane lane, List<String> voters) implements Command {}
+
+    /** The bridges of the cluster file again. One whose cell has no voter in its lane may have got the vote in records that are lost. */
+    record AwaitBridges(List<Node> bridges) implements Command {}
+
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
     record Sealed(Call call, long seal) implements Command {}
 
@@ -178,6 +185,8 @@ public sealed interface Command {
             case TurnPage(String webhook, long event, int nextEvents) ->
                 out.u8(60).text(webhook).varint(event).varint(nextEvents);
             case KeepVoters(List<String> bridges) -> out.u8(43).list(bridges, Writer::text);
+            case AwaitVoters(Lane lane, List<String> voters) -> out.u8(45).choice(lane).list(voters, Writer::text);
+            case AwaitBridges(List<Node> bridges) -> out.u8(46).list(bridges, Entry::write);
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);
                 out.u64(seal);
@@ -215,6 +224,8 @@ public sealed interface Command {
             case 42 -> new Dismiss(readInnerCall(in));
             case 43 -> new KeepVoters(in.list(Reader::text));
             case 44 -> new Sealed(readInnerCall(in), in.u64());
+            case 45 -> new AwaitVoters(in.choice(Lane.values()), in.list(Reader::text));
+            case 46 -> new AwaitBridges(in.list(each -> WriteFormat.entry(each, Node.class)));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));

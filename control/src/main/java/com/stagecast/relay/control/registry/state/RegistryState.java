@@ -206,10 +206,13 @@ public final class RegistryState implements ReplicatedState {
                 commands.add(new Command.CarryOver(room.name(), removed));
             }
         }
-        commands.add(new Command.KeepVoters(context.seeds().stream()
-                .filter(node -> node.has(Role.BRIDGE))
-                .map(Node::name)
-                .toList()));
+        List<Node> bridges = context.seeds().stream().filter(node -> node.has(Role.BRIDGE)).toList();
+        List<String> names = bridges.stream().map(Node::name).toList();
+        commands.add(new Command.KeepVoters(names));
+        for (Lane lane : Lane.values()) {
+            before.cluster.electoratesAmong(lane, names).forEach(voters -> commands.add(new Command.AwaitVoters(lane, voters)));
+        }
+        commands.add(new Command.AwaitBridges(bridges));
         return List.of(Command.toLogEntry(commands));
     }
 
@@ -337,6 +340,8 @@ public final class RegistryState implements ReplicatedState {
             case Command.Reinstate(RemovedParticipant removed) -> rooms.reinstate(removed);
             case Command.CarryOver(String room, RemovedParticipant removed) -> rooms.carryOver(room, removed);
             case Command.KeepVoters(List<String> bridges) -> cluster.keepVoters(Set.copyOf(bridges));
+            case Command.AwaitVoters(Lane lane, List<String> voters) -> cluster.awaitVoters(lane, voters);
+            case Command.AwaitBridges(List<Node> bridges) -> cluster.awaitBridges(bridges);
             case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event, 1);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 webhooks.delivered(webhook, event, nextEvents);
