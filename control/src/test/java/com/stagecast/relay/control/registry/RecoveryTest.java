@@ -24,6 +24,15 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.registry.state.FormerVoters;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -141,6 +150,83 @@ class RecoveryTest {
                 .containsExactlyInAnyOrder("final troll", "again spammer");
     }
 
+    /** The room is ended twice, and the second time its removal is one that a restore carried over. */
+    @Test
+    void carriesRemovalsIntoARoomThatARestoreOpensAgain() throws IOException {
+        write(new Write.CreateRoom("final"));
+        byte[] backup = snapshot();
+        write(new Write.RemoveParticipant("final", "troll"));
+
+        for (int round = 0; round < 2; round++) {
+            apply(new Write.EndRoom("final"));
+            restore(backup, snapshot(), NODES);
+
+            assertThat(state.catalog().removedParticipants())
+                    .extracting(RemovedParticipant::participant)
+                    .containsExactly("troll");
+        }
+    }
+
+    @Test
+    void givesNoEventIdAgainThoughItWasFoundedOnAFastClock() throws IOException {
+        write(new Write.CreateRoom("final"));
+        byte[] backup = snapshot();
+        write(new Write.CreateRoom("lost"));
+        long place = state.events().after("", 0, 10).next();
+
+        state.restore(new ByteArrayInputStream(backup));
+        state.onRecovered(member.env().wallMs() - Duration.ofDays(3650).toMillis());
+        apply(new Write.CreateRoom("new"));
+
+        Read.EventPage page = state.events().after("", place, 10);
+        assertThat(page.missed()).isTrue();
+        assertThat(page.events()).extracting(Event::room).containsExactly("final", "new");
+    }
+
+    /** The two are a majority, and may be carrying on with a broker beyond a cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void passesNoFenceOfARestoreWithoutCellsThatAreNewerThanTheBackup(boolean diskIsLost) throws IOException {
+        write(new Write.CreateRoom("final"));
+        byte[] backup = snapshot();
+        List<Node> newer = List.of(node(7, Role.BRIDGE, "north", Lane.A), node(8, Role.BRIDGE, "south", Lane.A));
+        newer.forEach(this::enlist);
+
+        restore(backup, diskIsLost ? null : snapshot(), newer);
+        reportUntilNoFenceIsLeft();
+
+        assertThat(state.catalog().room("final").floor().pending()).isTrue();
+    }
+
+    @Test
+    void norWithoutABridgeThatHasTakenOverAVoteSince() throws IOException {
+        restoreAfterTheVoteHasMoved(false);
+
+        assertThat(state.formerVoters()).extracting(FormerVoters::voters).contains(List.of("node-7"));
+    }
+
+    @Test
+    @KnownIssue("the voter that no record names")
+    void norIfTheRecordsOfThatAreLost() throws IOException {
+        restoreAfterTheVoteHasMoved(true);
+
+        assertThat(state.formerVoters())
+                .as("the voter that no record names")
+                .extracting(FormerVoters::voters)
+                .contains(List.of("node-7"));
+    }
+
+    @Test
+    void passesTheFencesOfARestoreThatChangesNoVoters() throws IOException {
+        write(new Write.CreateRoom("final"));
+
+        restore(snapshot(), snapshot(), List.of());
+        assertThat(state.formerVoters()).isEmpty();
+        reportUntilNoFenceIsLeft();
+
+        assertThat(state.fences().all()).isEmpty();
+    }
+
     @Test
     void passesMoreOvertakenNoticesThanItRunsAtOnce() {
         applyInEachRoom(Write.CreateRoom::new);
@@ -158,6 +244,41 @@ class RecoveryTest {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         state.snapshot().writeTo(out);
         return out.toByteArray();
+    }
+
+    private void restoreAfterTheVoteHasMoved(boolean diskIsLost) throws IOException {
+        Node other = node(7, Role.BRIDGE, "east", Lane.A);
+        apply(new Write.PutNode(other));
+        byte[] backup = snapshot();
+        enlist(other);
+        restore(backup, diskIsLost ? null : snapshot(), List.of(other));
+    }
+
+    /** In the order of a real restore, with a cluster file that lists these nodes too. */
+    private void restore(byte[] backup, byte @Nullable [] present, List<Node> added) throws IOException {
+        List<Node> file = Stream.concat(NODES.stream(), added.stream()).distinct().toList();
+        NodeContext drafter = new NodeContext(member.env(), REGISTRY, member.keys(), file, (_, _) -> null);
+        List<byte[]> commands = new RegistryState(drafter, new Mesh(drafter, Role.REGISTRY), RegistryState.Observer.NONE)
+                .salvage(replaced -> {
+                    if (present != null) {
+                        assertThatNoException().isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present)));
+                    }
+                });
+        state.restore(new ByteArrayInputStream(backup));
+        state.onRecovered(member.env().wallMs());
+        commands.forEach(state::apply);
+    }
+
+    private void enlist(Node bridge) {
+        apply(new Write.PutNode(bridge));
+        state.apply(Command.toLogEntry(List.of(
+                new Command.Enlist(bridge.name()),
+                new Command.Retire(bridge.lane(), state.catalog().version() + 1))));
+    }
+
+    private void apply(Write<?> write) {
+        UUID id = new UUID(0, world.random().nextLong());
+        state.apply(Command.toLogEntry(List.of(new Command.Call(0, id, 0, write))));
     }
 
     private void applyInEachRoom(Function<String, Write<?>> write) {

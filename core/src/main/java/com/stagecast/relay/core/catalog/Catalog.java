@@ -195,6 +195,16 @@ public final class Catalog {
         return Collections.unmodifiableCollection(removedParticipants.values());
     }
 
+    public Collection<RemovedParticipant> removedParticipants(long room) {
+        return Collections.unmodifiableCollection(removedFrom(room));
+    }
+
+    private Collection<RemovedParticipant> removedFrom(long room) {
+        return removedParticipants
+                .subMap(RemovedParticipant.key(room, ""), room + "0") // '0' follows '/'
+                .values();
+    }
+
     /** Whether a removal is from an open room, and would bar more than this copy does. */
     public boolean lacks(RemovedParticipant removed) {
         RemovedParticipant known = removedParticipants.get(removed.key());
@@ -256,10 +266,7 @@ public final class Catalog {
                 if (ended != null) {
                     roomsById.remove(ended.id());
                     removalsByRoom.remove(ended.id());
-                    String prefix = RemovedParticipant.key(ended.id(), "");
-                    Collection<RemovedParticipant> barred = removedParticipants
-                            .subMap(prefix, ended.id() + "0") // '0' follows '/'
-                            .values();
+                    Collection<RemovedParticipant> barred = removedFrom(ended.id());
                     weight -= Weight.of(ended)
                             + barred.stream().mapToLong(Weight::of).sum();
                     barred.clear();

@@ -9,8 +9,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removals of participants from rooms that were gone when the catalog was replaced. That may have been by the wrong backup,
- * and the right one must not let them back in.
+ * Removals of participants from rooms that the catalog lacks, because they have ended or because the wrong backup was
+ * restored. A restore that brings such a room back must not let them in.
  */
 public final class StrayRemovals {
     /** About 70,000 with names of 16 bytes. It comes out of what every role sets aside, so the oldest go beyond it. */
@@ -30,11 +30,15 @@ public final class StrayRemovals {
     public @Nullable RemovedParticipant carryInto(Catalog catalog, String name, RemovedParticipant removed) {
         Room room = catalog.room(name);
         if (room == null || room.id() != removed.room()) {
-            Writer out = new Writer().text(name);
-            Entry.write(out, removed);
-            add(out.toBytes());
+            keep(name, removed);
         }
         return room != null && room.id() <= removed.room() ? removed.in(room.id()) : null;
+    }
+
+    public void keep(String room, RemovedParticipant removed) {
+        Writer out = new Writer().text(room);
+        Entry.write(out, removed);
+        add(out.toBytes());
     }
 
     /** Empties this, and gives each that it had with its room's name, the oldest first. */

@@ -75,6 +75,7 @@ public final class RoomRules {
         }
         placement.count(room, -1);
         assignedAt.remove(room.id());
+        catalog.removedParticipants(room.id()).forEach(removed -> strays.keep(name, removed));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
         return announce(Event.Type.ROOM_ENDED, room.with(Floor.FREE), "", atMs);
     }
