@@ -5,8 +5,11 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.FormerVoters;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -25,23 +28,20 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import com.stagecast.relay.testing.KnownIssue;
-import com.stagecast.relay.control.ops.Event;
-import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.registry.state.FormerVoters;
-import java.time.Duration;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry of one member that is recovered or restored, while of its two cells only one runs. */
 class RecoveryTest {
@@ -256,9 +256,11 @@ class RecoveryTest {
 
     /** In the order of a real restore, with a cluster file that lists these nodes too. */
     private void restore(byte[] backup, byte @Nullable [] present, List<Node> added) throws IOException {
-        List<Node> file = Stream.concat(NODES.stream(), added.stream()).distinct().toList();
+        List<Node> file =
+                Stream.concat(NODES.stream(), added.stream()).distinct().toList();
         NodeContext drafter = new NodeContext(member.env(), REGISTRY, member.keys(), file, (_, _) -> null);
-        List<byte[]> commands = new RegistryState(drafter, new Mesh(drafter, Role.REGISTRY), RegistryState.Observer.NONE)
+        List<byte[]> commands = new RegistryState(
+                        drafter, new Mesh(drafter, Role.REGISTRY), RegistryState.Observer.NONE)
                 .salvage(replaced -> {
                     if (present != null) {
                         assertThatNoException().isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present)));

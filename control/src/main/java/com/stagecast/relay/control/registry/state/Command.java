@@ -185,7 +185,8 @@ public sealed interface Command {
             case TurnPage(String webhook, long event, int nextEvents) ->
                 out.u8(60).text(webhook).varint(event).varint(nextEvents);
             case KeepVoters(List<String> bridges) -> out.u8(43).list(bridges, Writer::text);
-            case AwaitVoters(Lane lane, List<String> voters) -> out.u8(45).choice(lane).list(voters, Writer::text);
+            case AwaitVoters(Lane lane, List<String> voters) ->
+                out.u8(45).choice(lane).list(voters, Writer::text);
             case AwaitBridges(List<Node> bridges) -> out.u8(46).list(bridges, Entry::write);
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);

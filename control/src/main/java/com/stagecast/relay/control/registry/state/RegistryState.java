@@ -206,11 +206,14 @@ public final class RegistryState implements ReplicatedState {
                 commands.add(new Command.CarryOver(room.name(), removed));
             }
         }
-        List<Node> bridges = context.seeds().stream().filter(node -> node.has(Role.BRIDGE)).toList();
+        List<Node> bridges =
+                context.seeds().stream().filter(node -> node.has(Role.BRIDGE)).toList();
         List<String> names = bridges.stream().map(Node::name).toList();
         commands.add(new Command.KeepVoters(names));
         for (Lane lane : Lane.values()) {
-            before.cluster.electoratesAmong(lane, names).forEach(voters -> commands.add(new Command.AwaitVoters(lane, voters)));
+            before.cluster
+                    .electoratesAmong(lane, names)
+                    .forEach(voters -> commands.add(new Command.AwaitVoters(lane, voters)));
         }
         commands.add(new Command.AwaitBridges(bridges));
         return List.of(Command.toLogEntry(commands));
