@@ -6,7 +6,7 @@
 
 **Cause.** Every cluster's ids began at 1, so a place was known to be foreign only while it lay above the last.
 
-**Fix.** A new cluster's ids begin at the time of its founding, in microseconds, as they already leap to the time of a restore. A place below that, other than 0, is foreign.
+**Fix.** A new cluster's ids begin at [a number taken from the time of its founding](bug-restore-reuses-event-ids.md), as they already leap to the time of a restore. A place below that, other than 0, is foreign.
 
 **Cost.** Ids are large from the start, so a backend must keep them in 64 bits. A cluster that an earlier release founded keeps its ids, and so cannot tell the places of another such. One more command, and a number at the end of a snapshot.
 
