@@ -6,12 +6,14 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -39,6 +41,26 @@ final class Headcount {
     /** Calls back, unless it throws as {@link Cells#ask} does. */
     static void take(Env env, Catalog catalog, Cells survey, Consumer<Headcount> done) {
         survey.ask(_ -> new Question.Crowds(0), new Headcount(env, catalog, survey, done)::onPages);
+    }
+
+    /** The same with a {@link SecondLook}, unless a cell has further pages, which need the time. */
+    static void takeWithMovers(Env env, Catalog catalog, Cells survey, Consumer<Headcount> done) {
+        Headcount count = new Headcount(env, catalog, survey, done);
+        Question<List<Crowd>> question = new Question.Crowds(0);
+        survey.ask(_ -> question, first -> {
+            if (first.byCell().values().stream().anyMatch(page -> page.size() >= Question.Crowds.PAGE)) {
+                count.onPages(first);
+            } else {
+                SecondLook.takeIfNeeded(survey, question, first, Headcount::larger, count::onPages);
+            }
+        });
+    }
+
+    private static List<Crowd> larger(List<Crowd> later, List<Crowd> earlier) {
+        Map<Long, Crowd> byId = new TreeMap<>();
+        BinaryOperator<Crowd> larger = BinaryOperator.maxBy(Comparator.comparingLong(Crowd::listeners));
+        Stream.concat(later.stream(), earlier.stream()).forEach(crowd -> byId.merge(crowd.room(), crowd, larger));
+        return byId.values().stream().limit(Question.Crowds.PAGE).toList();
     }
 
     /** The rooms that are known to have listeners. */

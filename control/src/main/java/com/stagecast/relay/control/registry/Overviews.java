@@ -48,7 +48,7 @@ final class Overviews {
     }
 
     void overview(Read.GetOverview asked, Cells cells, Consumer<Read.Overview> done) {
-        Headcount.take(env, catalog, cells, count -> {
+        Headcount.takeWithMovers(env, catalog, cells, count -> {
             List<Room> heard = count.rooms()
                     .sorted(Comparator.comparingLong(count::listeners)
                             .reversed()

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Lists, counts and look-ups have those who are moving between cells, though the cells answer at different times. */
+/** Lists, counts, look-ups and overviews have those who are moving between cells, though the cells answer at different times. */
 class MoversTest {
     private static final String OLD = "cell-1";
     private static final String NEW = "cell-2";
@@ -29,6 +29,7 @@ class MoversTest {
     private final List<List<Answer<Read.Counts>>> counts = new ArrayList<>();
     private final List<List<Answer<Read.ListenerPage>>> pages = new ArrayList<>();
     private final List<List<Answer<Read.Assignment>>> lookUps = new ArrayList<>();
+    private final List<List<Answer<Read.Overview>>> overviews = new ArrayList<>();
 
     @Test
     void nobodyIsMissedWhenTheOldCellHasToBeAskedAgain() {
@@ -74,6 +75,7 @@ class MoversTest {
                 counts.add(show.send(member, "", new Read.GetCounts(ROOM)));
                 pages.add(show.send(member, "", new Read.ListListeners(ROOM, "", 100)));
                 lookUps.add(show.send(member, "", new Read.GetAssignment(ROOM, name)));
+                overviews.add(show.send(member, "", new Read.GetOverview(ROOM, 0, 1)));
             });
         }
         show.runFor(500 * MS);
@@ -92,6 +94,11 @@ class MoversTest {
                 .containsOnly(fans.size());
         assertThat(values(counts)).allMatch(count -> count.silentCells().isEmpty() && count.listeners() >= fans.size());
         assertThat(values(lookUps)).noneMatch(found -> found.server().isEmpty());
+        assertThat(values(overviews))
+                .allMatch(overview -> overview.silentCells().isEmpty())
+                .extracting(overview -> overview.rooms().getFirst().listeners())
+                .as("the overview's count")
+                .allMatch(listeners -> listeners >= fans.size());
     }
 
     private static <A> List<A> values(List<List<Answer<A>>> calls) {
