@@ -19,4 +19,4 @@ A count from two slow rounds takes each cell's larger number, so it has those wh
 **What is left,** by reading, and not shown. Two counts still take one round, since a second would use time that they need: the overview's, if a cell has listeners in 4,096 rooms or more;
 and the one by which a drain is judged, which could take a room for empty if all its listeners were changing cells just then.
 
-**Tests.** `MoversTest`. On real processes, none of 635 answers was short after the blips, against 25 of 752 before; and none of 226 at 20% loss, against 4 of 373.
+**Tests.** `MoversTest`. On real processes, none of 635 answers was short after the blips, against 25 of 752 before; and none of 226 at 20% loss, against 4 of 373. Nor was any of 762 overviews, against 21 of 728.
