@@ -86,6 +86,12 @@ final class OwnedCohort {
         return standby != null && !outOfShares && voice.peers().isLive(standby.name());
     }
 
+    /** Not while its standby lacks only a feed, as all the others do: joining again would change nothing. */
+    boolean needsAnotherStandby() {
+        boolean isAsGoodAsAny = placed.standby() != null && placed.standby().isPreferred() && !outOfShares;
+        return standby != null && !hasLiveStandby() && !isAsGoodAsAny;
+    }
+
     boolean couldHaveBetterStandby() {
         return voice.standbys().hasBetterThan(placed.standby());
     }

@@ -188,8 +188,7 @@ final class Player implements Session, Connection.Events {
     public Status status() {
         boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
         // A connection cannot be given another standby, even if its own was dead before it had the keys.
-        boolean lostStandby = cohort.standby != null && !cohort.hasLiveStandby();
-        boolean move = mustMove || lostStandby || cohort.couldHaveBetterStandby();
+        boolean move = mustMove || cohort.needsAnotherStandby() || cohort.couldHaveBetterStandby();
         return Status.ofListener(admission.room(), admission.participant(), cohort.ageNs(), hasStandby, move);
     }
 

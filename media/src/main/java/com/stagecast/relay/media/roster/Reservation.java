@@ -28,6 +28,11 @@ public final class Reservation {
         return server;
     }
 
+    /** Whether a newcomer might be given this server too, if only for want of a better. */
+    public boolean isPreferred() {
+        return preferred && !lost; // one that is forgotten is no longer kept up to date
+    }
+
     /** Gives one place back. */
     public void release() {
         listeners--;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.sdp.Description;
@@ -165,6 +166,31 @@ class WhepFailoverTest {
         show.call("latecomer", 8);
         show.run(1000);
         assertThat(show.session.status().mustMove()).isFalse();
+    }
+
+    /** A browser drops a new connection whose first status asks it to move. */
+    @Test
+    void aPlayerWhoseStandbyHasNoFeedIsAskedToConnectAgainOnlyOnceThereIsABetter() throws Exception {
+        Show show = new Show(6);
+        Node third = show.cluster.nodes(Role.VOICE).stream()
+                .map(SimNode::node)
+                .filter(node -> !node.equals(show.owner) && !node.equals(show.standby))
+                .findFirst()
+                .orElseThrow();
+        show.edges.kill(third);
+        Set<String> bridges = show.cluster.nodes(Role.BRIDGE).stream()
+                .map(bridge -> bridge.node().name())
+                .collect(Collectors.toSet());
+        show.cluster.fleet().impose(show.standby, new Conditions(0, 0, 0, false, false, false, bridges, 0, 0));
+        show.run(15_000); // by then the bridges no longer call it absent
+
+        show.call("latecomer", 7);
+        assertThat(show.answer).contains("a=candidate:2");
+        assertThat(show.session.status().mustMove()).as("with no better one").isFalse();
+
+        show.edges.start(third);
+        show.run(5000);
+        assertThat(show.session.status().mustMove()).as("with a better one").isTrue();
     }
 
     @Test
