@@ -32,9 +32,10 @@ public final class Source implements Session, SpeakerEvents {
     private final long twins;
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
-    private long unheardAtNs = Long.MAX_VALUE; // only RTP's way can fail while the status still gets through
+    private long unheardAtNs = Long.MAX_VALUE; // for RTP, which has a way of its own
     private long lateSinceNs;
     private long lateUntilNs = Long.MIN_VALUE;
+    private boolean stalled;
     private boolean hasLane;
     private boolean onAir;
     private boolean retired;
@@ -67,21 +68,33 @@ public final class Source implements Session, SpeakerEvents {
     /** Sends an Opus packet that was captured at this time on the server's clock. */
     public void send(byte[] packet, long captureNs) {
         int durationUs = durationUs(packet);
-        if (durationUs > 0) {
-            noteAge(captureNs);
+        if (durationUs == 0) {
+            return;
+        }
+        boolean tooOld = captureNs <= env.nowNs() - Timing.MAX_AGE_NS;
+        noteAge(tooOld);
+        if (tooOld) { // the brokers would drop it, and yet keep a backup waiting for it
+            env.counters().dropped("ingest_too_old").increment();
+        } else {
             count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs())));
         }
     }
 
-    /** The brokers drop what is too old. A client that dates its packets may send none, and is on air all the same. */
-    private void noteAge(long captureNs) {
+    /** A client that dates its packets may send none, and is on air all the same. */
+    private void noteAge(boolean tooOld) {
         long nowNs = env.nowNs();
         boolean wasUnheard = isUnheard();
+        stalled = false;
         lateSinceNs = nowNs < lateUntilNs ? lateSinceNs : nowNs;
-        lateUntilNs = captureNs <= nowNs - Timing.MAX_AGE_NS ? nowNs + UNHEARD_NS : Long.MIN_VALUE;
+        lateUntilNs = tooOld ? nowNs + UNHEARD_NS : Long.MIN_VALUE;
         if (wasUnheard && !isUnheard()) {
             owner.client().onChanged();
         }
+    }
+
+    /** Whether its WebSocket brings nothing at all, not even the answers that a client sends in a silence. */
+    public void setStalled(boolean now) {
+        stalled = now;
     }
 
     /** The next RTP packet is due. */
@@ -165,13 +178,14 @@ public final class Source implements Session, SpeakerEvents {
     @Override
     public Status status() {
         boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
-        boolean reachesRoom = hasLane && onAir && !isUnheard();
-        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding);
+        boolean unheard = isUnheard();
+        boolean reachesRoom = hasLane && onAir && !unheard;
+        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding, unheard);
     }
 
     private boolean isUnheard() {
         long nowNs = env.nowNs();
-        return nowNs >= unheardAtNs || (nowNs < lateUntilNs && nowNs - lateSinceNs >= UNHEARD_NS);
+        return stalled || nowNs >= unheardAtNs || (nowNs < lateUntilNs && nowNs - lateSinceNs >= UNHEARD_NS);
     }
 
     @Override

@@ -144,7 +144,13 @@ final class BrowserSocket extends SocketHandler implements Client {
     void onSecond(Consumer<Runnable> errands) {
         hurried = false;
         if (!standsBy || ++seconds % STANDBY_STATUS_EVERY_S == 0) {
-            errands.accept(() -> report(false));
+            boolean silent = wasSilent();
+            errands.accept(() -> {
+                if (session instanceof Source source) {
+                    source.setStalled(silent);
+                }
+                report(false);
+            });
         }
     }
 

@@ -43,6 +43,11 @@ abstract class SocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     /** Its errands are run on the voice server's thread. */
     void onSecond(Consumer<Runnable> errands) {}
 
+    /** Within {@link #onSecond}: whether the client has sent nothing since the call before. */
+    final boolean wasSilent() {
+        return silentSeconds > 1;
+    }
+
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         Backlog.limit(context.channel());

@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.edge.EdgeConfig;
 import com.stagecast.relay.edge.http.Signposts;
+import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -46,6 +47,12 @@ public final class SimSockets {
     public Line listen(String server, String token, Events events) {
         SocketListeners edge = edgeOf(cluster.node(server));
         return new Line(server, new BrowserSocket(edge.sockets, edge::seat), token, events);
+    }
+
+    /** For a source that is open already. */
+    public Line speak(String server, Source source, Events events) {
+        BrowserSocket.Opener opener = (_, _, client) -> client.onOpened(source, "");
+        return new Line(server, new BrowserSocket(edgeOf(cluster.node(server)).sockets, opener), "", events);
     }
 
     Line standBy(String server, String ticket, Events events) {
@@ -95,8 +102,12 @@ public final class SimSockets {
         }
 
         /** Nothing more arrives from the client, not even its goodbye. */
-        void fallSilent() {
+        public void fallSilent() {
             silent = true;
+        }
+
+        public void comeBack() {
+            silent = false;
         }
 
         /** As when the client reads nothing, and what waits for it has filled the buffers. */

@@ -2,10 +2,13 @@ package com.stagecast.relay.system.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.edge.ingest.Source;
+import com.stagecast.relay.edge.socket.SimSockets;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +29,20 @@ class SilentEncoderTest {
         assertThat(encoder.session.status().onAir()).isFalse();
     }
 
+    /** A browser turns to WebSocket on this, so being off air for want of the floor must not look the same. */
+    @Test
+    void isToldThatItIsUnheardEvenWithoutTheFloor() throws Exception {
+        Show show = new Show(1);
+        Encoder encoder = new Encoder(show, "cy");
+        shakeHands(show, encoder);
+        assertThat(encoder.session.status().onAir()).isFalse();
+        assertThat(encoder.session.status().unheard()).as("at first").isFalse();
+
+        show.run(1100);
+
+        assertThat(encoder.session.status().unheard()).as("after a second").isTrue();
+    }
+
     /** It is given dated packets, as from a WebSocket. */
     @Test
     void isNotOnAirWhileAllOfThemComeTooLate() throws Exception {
@@ -41,6 +58,69 @@ class SilentEncoderTest {
         assertThat(source.status().onAir()).as("in time again").isTrue();
         show.run(2000);
         assertThat(source.status().onAir()).as("in a silence of its own").isTrue();
+    }
+
+    /** On WebSocket a client may send no audio, but it answers each status. */
+    @Test
+    void isNotOnAirWhileItsSocketBringsNothingAtAll() throws Exception {
+        Show show = new Show(1);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        Source source = (Source) new Encoder(show, "cy").session;
+        Told told = new Told();
+        SimSockets.Line line = new SimSockets(show.cluster).speak(show.owner.name(), source, told);
+        speak(show, source, 100, 1500);
+        show.run(3000);
+        assertThat(told.status.path("onAir").asBoolean())
+                .as("in a silence of its own")
+                .isTrue();
+        assertThat(told.status.has("unheard")).isFalse();
+
+        line.fallSilent();
+        show.run(2050);
+        assertThat(told.status.path("onAir").asBoolean()).as("in a stall").isFalse();
+        assertThat(told.status.path("unheard").asBoolean()).isTrue();
+
+        line.comeBack();
+        speak(show, source, 100, 20);
+        assertThat(source.status().onAir()).as("with its next packet").isTrue();
+    }
+
+    @Test
+    @KnownIssue("on air, though the listener gets nothing")
+    void norWhileTheyComeOnlyJustInTimeForItsNode() throws Exception {
+        Show show = new Show(1);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        Source source = (Source) new Encoder(show, "cy").session;
+        speak(show, source, 399, 1500);
+        int heard = show.packets.size();
+
+        speak(show, source, 399, 1500);
+
+        assertThat(show.packets).hasSize(heard);
+        assertThat(source.status().onAir())
+                .as("on air, though the listener gets nothing")
+                .isFalse();
+    }
+
+    @Test
+    void makesWayForItsBackupOnceAllOfThemComeTooLate() throws Exception {
+        Show show = new Show(1);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        Source main = (Source) new Encoder(show, "cy").session;
+        speak(show, main, 100, 1000);
+        Source backup = (Source) new Encoder(show, "cy").session;
+        for (int ms = 0; ms < 1000; ms += 20) {
+            send(show, main, 100);
+            speak(show, backup, 0, 20);
+        }
+        assertThat(backup.status().yielding()).isTrue();
+
+        for (int ms = 0; ms < 400; ms += 20) {
+            send(show, main, 450);
+            speak(show, backup, 0, 20);
+        }
+
+        assertThat(backup.status().onAir()).as("the backup is on air").isTrue();
     }
 
     /** A goodbye hangs ffmpeg, which otherwise finds that its checks go unanswered, and exits. */
@@ -70,10 +150,26 @@ class SilentEncoderTest {
     }
 
     private static void speak(Show show, Source source, int ageMs, int forMs) {
-        SimProcess node = show.cluster.node(show.owner.name()).process();
         for (int ms = 0; ms < forMs; ms += 20) {
-            source.send(new byte[] {8, 0, 0, 0, 0, 0, 0, 0}, node.nowNs() - ageMs * Timing.MS);
+            send(show, source, ageMs);
             show.run(20);
         }
+    }
+
+    private static void send(Show show, Source source, int ageMs) {
+        SimProcess node = show.cluster.node(show.owner.name()).process();
+        source.send(new byte[] {8, 0, 0, 0, 0, 0, 0, 0}, node.nowNs() - ageMs * Timing.MS);
+    }
+
+    private static final class Told implements SimSockets.Events {
+        JsonNode status;
+
+        @Override
+        public void onText(SimSockets.Line from, JsonNode message) {
+            status = message.path("type").asText().equals("status") ? message : status;
+        }
+
+        @Override
+        public void onAudio(long sequence) {}
     }
 }
