@@ -10,7 +10,7 @@
 That second also runs from the end of a WHIP handshake.
 On WebSocket, audio and status share one connection, and a client may send nothing. But a second test found that a slow uplink had every frame dropped as too old, unnoticed. So it is off air after a second of such packets; that test shows 1.6 s.
 
-**Left.** The client turns to WebSocket only when Chromium gives the connection up, so the room is silent for about 10 s.
+**See also** [how soon the client then turns to WebSocket](bug-caster-without-udp-waits.md), and [an uplink that stalls](bug-on-air-while-uplink-stalls.md).
 
 **Cost.** An encoder that sends nothing at all in its pauses is not on air during them.
 

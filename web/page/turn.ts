@@ -17,9 +17,11 @@ export class Turn {
   readonly speaker: Speaker;
   /** The newest grant known to be ours, or 0. */
   #grant = 0;
+  /** Until then, a grant of ours may be that of the last turn. */
+  #isAnswered = false;
   #yieldingSinceMs: number | undefined;
-  /** On the wall clock, which goes on while the device sleeps. */
-  #toldAtMs = Infinity;
+  /** On the wall clock, which goes on while the device sleeps. The wait for the first status counts too. */
+  #toldAtMs = Date.now();
   readonly #watchdog = setInterval(() => this.#watch(), 250);
   readonly #over = new AbortController();
 
@@ -34,6 +36,7 @@ export class Turn {
 
   async takeFloor(): Promise<void> {
     this.#grant = Math.max(await this.backstage.takeFloor(this.pass, this.#over.signal), this.#grant);
+    this.#isAnswered = true;
   }
 
   close(): void {
@@ -55,11 +58,14 @@ export class Turn {
     const nowMs = performance.now();
     this.#toldAtMs = Date.now();
     this.#yieldingSinceMs = status.yielding ? (this.#yieldingSinceMs ?? nowMs) : undefined;
-    if (status.speaker === status.participant) this.#grant = Math.max(this.#grant, status.grant);
+    const isOurs = status.speaker === status.participant;
+    // A grant to the holder changes nothing, so a later one of ours means that the floor was lost in between.
+    if (isOurs && (this.#grant === 0 || !this.#isAnswered)) this.#grant = Math.max(this.#grant, status.grant);
     if (this.#grant > 0 && status.grant > this.#grant) {
-      const what = status.speaker
-        ? `${this.backstage.nameOf(status.speaker)} has the floor now`
-        : "The floor was taken from you";
+      const what =
+        status.speaker && !isOurs
+          ? `${this.backstage.nameOf(status.speaker)} has the floor now`
+          : "The floor was taken from you";
       this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`);
     } else if (nowMs - (this.#yieldingSinceMs ?? nowMs) > YIELDS_TO_ANOTHER_MS) {
       this.events.onLost(

@@ -2,28 +2,18 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import { Speaker } from "../src/speaker.js";
+import { AUDIO, MICROPHONE } from "./support/silent-audio.js";
 import { Socket } from "./support/socket.js";
 
 const PROMISED_GAP_MS = 500;
 const STEP_MS = 10;
 
-/** As much of a browser's audio classes as a speaker touches before its first packet. */
-class Silent {
-  readonly audioWorklet = { addModule: async () => {} };
-  readonly port = {};
-  createMediaStreamSource = () => ({ connect() {} });
-  configure(): void {}
-  close(): void {}
-}
-
 /** How long a caster on WebSocket takes to dial its second node once the first is lost, in simulated time. */
 async function redialMs(t: TestContext, lose: (socket: Socket) => void): Promise<number> {
-  const audio = { AudioContext: Silent, AudioEncoder: Silent, AudioWorkletNode: Silent, MediaStream: Silent };
-  Object.assign(globalThis, { WebSocket: Socket, ...audio });
+  Object.assign(globalThis, { WebSocket: Socket, ...AUDIO });
   Socket.opened = [];
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  const microphone = { getAudioTracks: () => [new EventTarget()] } as unknown as MediaStream;
-  const speaker = new Speaker(microphone, { url: ["http://one", "http://two"], token: "t", transport: "websocket" });
+  const speaker = new Speaker(MICROPHONE, { url: ["http://one", "http://two"], token: "t", transport: "websocket" });
   await settle();
   const first = Socket.opened[0]?.accept("one") ?? assert.fail("no socket was opened");
   await settle();

@@ -1,0 +1,42 @@
+import type { TestContext } from "node:test";
+
+/** A browser's side of WebRTC. It connects at once, and never gives a connection up. */
+export class Peer {
+  static opened: Peer[] = [];
+  readonly connectionState = "connected";
+  packetsSent = 0;
+  closed = false;
+
+  constructor() {
+    Peer.opened.push(this);
+  }
+
+  set onconnectionstatechange(listener: () => void) {
+    listener();
+  }
+
+  addTransceiver(): void {}
+  async setLocalDescription(): Promise<void> {}
+  async setRemoteDescription(): Promise<void> {}
+
+  async getStats(): Promise<object[]> {
+    return [{ type: "outbound-rtp", packetsSent: this.packetsSent }];
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+}
+
+/** Until the test ends there is WebRTC, and every offer is taken. */
+export function offerWebRtc(t: TestContext): void {
+  Peer.opened = [];
+  Object.assign(globalThis, { RTCPeerConnection: Peer });
+  t.after(() => Object.assign(globalThis, { RTCPeerConnection: undefined }));
+  t.mock.method(globalThis, "fetch", async (url: URL) => ({
+    url: url.href,
+    status: 201,
+    headers: new Map([["Location", "sessions/s"]]),
+    text: async () => "",
+  }));
+}

@@ -1,0 +1,83 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setImmediate as settle } from "node:timers/promises";
+import type { Backstage } from "../page/backstage.js";
+import { Turn } from "../page/turn.js";
+import { offerWebRtc, Peer } from "./support/peer.js";
+import { AUDIO, MICROPHONE } from "./support/silent-audio.js";
+import { Socket } from "./support/socket.js";
+
+const STEP_MS = 250;
+
+/** Zoë's turn, in simulated time. Unless it is offered WebRTC, it speaks by WebSocket. */
+async function open(t: TestContext, takeFloor = async () => 0) {
+  Object.assign(globalThis, { WebSocket: Socket, ...AUDIO });
+  Socket.opened = [];
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const seen = { nowMs: 0, lost: "" };
+  t.mock.method(Date, "now", () => seen.nowMs);
+  const onLost = (why: string) => {
+    seen.lost ||= why;
+    turn.close();
+  };
+  const stream = Object.assign({ getTracks: () => [] }, MICROPHONE);
+  const backstage = { takeFloor, release() {}, nameOf: String } as unknown as Backstage;
+  const turn: Turn = new Turn(stream, backstage, { url: ["http://one"], token: "t" }, { onLost });
+  t.after(() => turn.close());
+  void turn.takeFloor();
+  await settle();
+  return seen;
+}
+
+async function runUntilLost(t: TestContext, seen: { nowMs: number; lost: string }, limitMs: number): Promise<void> {
+  while (!seen.lost && seen.nowMs < limitMs) {
+    seen.nowMs += STEP_MS;
+    t.mock.timers.tick(STEP_MS);
+    await settle();
+  }
+}
+
+async function tellOwnGrant(grant: number): Promise<void> {
+  const clock = { asked: "0", heardMs: 0, sentMs: 0 };
+  Socket.opened[0]?.tell({ type: "status", ...clock, participant: "Zoë", speaker: "Zoë", grant });
+  await settle();
+}
+
+test("a turn that never gets its first status is lost after 15 s", async (t) => {
+  const seen = await open(t);
+
+  await runUntilLost(t, seen, 60_000);
+
+  assert.match(seen.lost, /microphone is off/);
+  assert.equal(seen.nowMs, 15_000 + STEP_MS);
+});
+
+test("a turn is lost if the floor has left and come back unseen", async (t) => {
+  const seen = await open(t);
+  await tellOwnGrant(5);
+  await tellOwnGrant(5);
+  assert.equal(seen.lost, "");
+
+  await tellOwnGrant(9);
+
+  assert.match(seen.lost, /The floor was taken from you/);
+});
+
+test("but not if it sees the last turn's grant while it asks for its own", async (t) => {
+  const seen = await open(t, () => new Promise(() => {}));
+  await tellOwnGrant(5);
+  await tellOwnGrant(9);
+
+  assert.equal(seen.lost, "");
+});
+
+test("known issue: a page that is out of touch sends nothing that a later grant could put on air", async (t) => {
+  offerWebRtc(t);
+  const seen = await open(t);
+  await tellOwnGrant(5);
+
+  await runUntilLost(t, seen, 6000);
+
+  const expected = () => assert.ok(Peer.opened[0]?.closed ?? assert.fail("no WebRTC"), "it still sends");
+  assert.throws(expected, /it still sends/, "this is fixed: remove its mark, and its row in the README");
+});
