@@ -125,7 +125,7 @@ test("a listener who still hears is not told that no server can take it", async 
   const proxy = await TcpProxy.open(t, await studio.cluster.port(NODE));
   await onAir(await visit("Zoë"));
   const fan = await visit("Fan", proxy.url);
-  await fan.press("Listen");
+  await fan.listensAt(NODE);
   await fan.hearsSpeech();
   proxy.cut();
   await fan.sees(/You still hear the room.*Reconnecting/s);

@@ -28,7 +28,7 @@ async function consoleFor(t: TestContext, room: string): Promise<Page> {
 async function listen(t: TestContext, room: string, node: string): Promise<Page> {
   const player = await studio.page(t);
   const options = { url: await cluster.url(node), token: await cluster.token(room, "fan") };
-  await player.evaluate((given) => probe.listen({ ...given, transport: "websocket" }), options);
+  await studio.listenAt(player, node, { ...options, transport: "websocket" });
   await eventually("a standby", () => player.evaluate(() => probe.listener?.status?.standby));
   return player;
 }

@@ -21,7 +21,7 @@ test("a stock player decodes speech at three frames a packet, through a hand-off
     await studio.cast(t, room, "ben", "cell-1-2");
     const page = await studio.page(t);
     const access = { url: await cluster.url("cell-2-3"), token: await cluster.token(room, "fan") };
-    await page.evaluate(({ url, token }) => probe.playStock(url, token), access);
+    await page.evaluate(({ url, token }) => probe.playStock(url, token, true), access);
     await studio.hears(page, "ana");
 
     await cluster.run("floor", "grant", room, "ben");

@@ -141,8 +141,7 @@ test("without the demo backend", async (t) => {
     const [token, room] = await invitation("listener");
     await studio.cast(t, room, "ana", "cell-1-1");
     const fan = await visit(t, token);
-    await fan.press("Listen");
-    await fan.sees(/to cell-2-3/);
+    await fan.listensAt("cell-2-3");
     await studio.kill(t, "cell-2-3");
     await fan.sees(/you were moved from cell-2-3/);
     await fan.hearsSpeech();

@@ -37,18 +37,19 @@ for (const [transport, flags] of [
     const browser = await launch(studio.ben.file, ...flags);
     const [zoe, fan] = [await Visitor.open(t, browser, link, "Zoë"), await Visitor.open(t, browser, link)];
     t.after(() => browser.close());
-    const called: string[] = [];
-    for (const { page } of [zoe, fan]) {
+    const [byZoe = [], byFan = []] = [zoe, fan].map(({ page }) => {
+      const called: string[] = [];
       page.on("request", (request) => called.push(request.url()));
       page.on("websocket", (socket) => called.push(socket.url().replace("ws", "http")));
-    }
+      return called;
+    });
 
     await zoe.press("Take the floor");
-    await fan.press("Listen");
+    await fan.listensAt("cell-2-3", () => byFan.splice(0));
     await fan.sees(new RegExp(`Zoë[^]*${transport} to cell-2-3`));
     await fan.hearsSpeech();
     assert.deepEqual(
-      called.filter((url) => url.startsWith("http") && !url.startsWith(`${proxy}/live/`)),
+      [...byZoe, ...byFan].filter((url) => url.startsWith("http") && !url.startsWith(`${proxy}/live/`)),
       [],
     );
   });
@@ -59,13 +60,12 @@ test("behind a load balancer, a session is followed and ended at its own node", 
   const url = await reverseProxy(t, cluster.dir, { "/v1/whep": owner, "/v1/": other });
   const room = await studio.room();
   const page = await studio.page(t);
-  await page.evaluate((options) => probe.listen(options), { url, token: await cluster.token(room, "fan") });
-  await eventually("a status", () => page.evaluate(() => probe.listener?.status?.server === "cell-2-3"));
+  await studio.listenAt(page, "cell-2-3", { url, token: await cluster.token(room, "fan") });
   assert.deepEqual(await page.evaluate(() => probe.states), ["connected"]);
 
   const stock = await studio.page(t);
   const token = await cluster.token(room, "stock");
-  const session = await stock.evaluate((given) => probe.playStock(given.url, given.token), { url, token });
+  const session = await stock.evaluate((given) => probe.playStock(given.url, given.token, true), { url, token });
   const remove = () => stock.evaluate(async (at) => (await fetch(at, { method: "DELETE" })).status, session);
   assert.deepEqual([await remove(), await remove()], [200, 404]);
 });

@@ -23,9 +23,8 @@ async function access(room: string, nodes: string[], participant = "fan", role =
   return { url, token: await cluster.token(room, participant, role) };
 }
 
-async function listen(page: Page, room: string, nodes: string[], transport?: Transport): Promise<void> {
-  await page.evaluate((options) => probe.listen(options), { ...(await access(room, nodes)), transport });
-  await eventually("a connection", () => page.evaluate(() => probe.listener?.status));
+async function listen(page: Page, room: string, node: string, transport?: Transport): Promise<void> {
+  await studio.listenAt(page, node, { ...(await access(room, [node])), transport });
 }
 
 function standbyIs(page: Page, wanted: boolean, limitMs?: number): Promise<unknown> {
@@ -47,7 +46,7 @@ test("a listener and a speaker whose network starts to block UDP turn to WebSock
   const room = await studio.room();
   await cluster.run("floor", "grant", room, "ben");
   const [page, gate] = await gatedPage(t);
-  await listen(page, room, ["cell-2-1"]);
+  await listen(page, room, "cell-2-1");
   await page.evaluate((options) => probe.speak(options), await access(room, ["cell-1-1"], "ben", "speaker"));
   await studio.hears(page, "ben");
   const transports = () =>
@@ -56,13 +55,14 @@ test("a listener and a speaker whose network starts to block UDP turn to WebSock
 
   gate.blocks = () => true;
   await eventually("WebSockets", async () => (await transports()) === "websocket,websocket", 40_000);
+  assert.ok(await page.evaluate(() => probe.wasUnheard), "the speaker was told why");
   await studio.hears(page, "ben");
 });
 
 test("a listener that does not reach its standby at first gets one when it can", async (t) => {
   const [page, gate] = await gatedPage(t);
   await blockStandby(gate);
-  await listen(page, await studio.room(), ["cell-2-1"], "webrtc");
+  await listen(page, await studio.room(), "cell-2-1", "webrtc");
   await standbyIs(page, false);
   // By then the browser has given that address up.
   await page.waitForResponse(/v1\/whep/);
@@ -72,7 +72,7 @@ test("a listener that does not reach its standby at first gets one when it can",
 
 test("a listener whose standby has forgotten it is told, and gets another", async (t) => {
   const [page, gate] = await gatedPage(t);
-  await listen(page, await studio.room(), ["cell-2-1"], "webrtc");
+  await listen(page, await studio.room(), "cell-2-1", "webrtc");
   await standbyIs(page, true);
   await blockStandby(gate);
   await standbyIs(page, false, 40_000);
@@ -83,7 +83,7 @@ test("a listener whose standby has forgotten it is told, and gets another", asyn
 test("a listener that joined a lone server gets a standby when another starts", async (t) => {
   const page = await studio.page(t);
   const room = await studio.room();
-  await listen(page, room, ["cell-2-1"], "webrtc");
+  await listen(page, room, "cell-2-1", "webrtc");
   await standbyIs(page, true);
   const alone = page.waitForResponse(async (answer) => {
     return answer.status() === 201 && (await answer.text()).split("a=candidate").length === 2;
@@ -102,7 +102,7 @@ test("what a proxy answers in the relay's place ends no listener", async (t) => 
     const status = statuses.shift();
     return status ? route.fulfill({ status, body: "<html>Not now</html>" }) : route.continue();
   });
-  await listen(page, await studio.room(), ["cell-2-1"]);
+  await listen(page, await studio.room(), "cell-2-1");
   assert.deepEqual(statuses, []);
 });
 

@@ -24,9 +24,10 @@ async function access(room: string, node: string, participant = "fan", role = "l
   return { url: await cluster.url(node), token: await cluster.token(room, participant, role) };
 }
 
-async function stockPlayer(t: TestContext, room: string, node: string): Promise<[Page, string]> {
+async function stockPlayer(t: TestContext, room: string, node: string, insists = false): Promise<[Page, string]> {
   const page = await studio.page(t);
-  return [page, await page.evaluate(({ url, token }) => probe.playStock(url, token), await access(room, node))];
+  const given = { ...(await access(room, node)), insists };
+  return [page, await page.evaluate(({ url, token, insists }) => probe.playStock(url, token, insists), given)];
 }
 
 async function frameCounter(t: TestContext, room: string, node: string): Promise<Page> {
@@ -79,7 +80,7 @@ test("a listener whose callbacks throw still learns of a lost speaker and of the
 test("a stock player plays on from the standby when its server is killed", async (t) => {
   const room = await studio.room();
   await studio.cast(t, room, "ana", "cell-1-1");
-  const [page] = await stockPlayer(t, room, "cell-2-3");
+  const [page] = await stockPlayer(t, room, "cell-2-3", true);
   await studio.hears(page, "ana");
   await sleep(Number(process.env.KILL_AFTER_MS ?? 0));
 
@@ -114,13 +115,13 @@ test("the client gets a new standby after a failover, and ends with its room", a
   await studio.cast(t, room, "ana", "cell-1-1");
   const page = await studio.page(t);
   const { url, token } = await access(room, "cell-2-3");
-  await page.evaluate((options) => probe.listen(options), { url: [url, await cluster.url("cell-2-1")], token });
-  const protectedOn = (server: string) =>
-    page.evaluate((name) => probe.listener?.status?.server === name && probe.listener.status.standby, server);
+  await studio.listenAt(page, "cell-2-3", { url: [url, await cluster.url("cell-2-1")], token });
+  const protectedOn = (...servers: string[]) =>
+    page.evaluate((names) => probe.listener?.status?.standby && names.includes(probe.listener.status.server), servers);
   await eventually("a standby", () => protectedOn("cell-2-3"));
 
   await studio.kill(t, "cell-2-3");
-  await eventually("another server and standby", () => protectedOn("cell-2-1"));
+  await eventually("another server and standby", () => protectedOn("cell-2-1", "cell-2-2"));
   await studio.hears(page, "ana");
 
   await cluster.run("room", "end", room);
@@ -163,8 +164,8 @@ for (const transport of ["webrtc", "websocket"] as const) {
     const [lost, next] =
       transport === "webrtc" ? [["cell-2-3"], "cell-2-1"] : [["cell-2-1", "cell-2-2", "cell-2-3"], "cell-1-1"];
     const listening = await options(["cell-2-3", next], "fan", "listener");
-    await page.evaluate((given) => probe.listen(given), listening);
     await page.evaluate((given) => probe.speak(given), await options(["cell-1-3", "cell-1-1"], "ben", "speaker"));
+    await studio.listenAt(page, "cell-2-3", listening);
     await studio.hears(page, "ben");
     await sleep(refusedAtMs + 500 - Date.now());
     const latecomer = await studio.page(t);
@@ -174,7 +175,8 @@ for (const transport of ["webrtc", "websocket"] as const) {
     await Promise.all([...lost, "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
     t.after(() => cluster.run("up"));
     const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
-    await eventually("other servers", async () => (await servers()) === `${next} cell-1-1`);
+    const wanted = new RegExp(`^${next.slice(0, -1)}[12] cell-1-1$`); // a busy server sends the listener to its neighbour
+    await eventually("other servers", async () => wanted.test(await servers()));
     await studio.hears(page, "ben");
 
     await cluster.run("room", "end", room);

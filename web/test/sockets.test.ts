@@ -23,11 +23,11 @@ async function listener(t: TestContext): Promise<Page> {
   await studio.cast(t, room, "ana", "cell-1-1");
   const page = await studio.page(t);
   const options = { url: await studio.cluster.url(FIRST), token: await studio.cluster.token(room, "fan", "listener") };
-  await page.evaluate((given) => {
+  await page.evaluate(() => {
     probe.watchDecoders();
     probe.trapSocket();
-    probe.listen({ ...given, transport: "websocket" });
-  }, options);
+  });
+  await studio.listenAt(page, FIRST, { ...options, transport: "websocket" });
   await protectedAwayFrom(page, "");
   await studio.hears(page, "ana");
   return page;
@@ -79,7 +79,7 @@ test("a pause in speech moves no WebSocket listener", async (t) => {
   const page = await studio.page(t);
   const token = await studio.cluster.token(await studio.room(), "fan", "listener");
   const url = await studio.cluster.url(FIRST);
-  await page.evaluate((given) => probe.listen({ ...given, transport: "websocket" }), { url, token });
+  await studio.listenAt(page, FIRST, { url, token, transport: "websocket" });
   await protectedAwayFrom(page, "");
   await sleep(3000);
   assert.equal(await protectedAwayFrom(page, ""), FIRST);
@@ -107,7 +107,7 @@ test("a WebSocket listener leaves a cell that has lost its feed", async (t) => {
   const page = await studio.page(t);
   const url = [await studio.cluster.url(FIRST), await studio.cluster.url("cell-1-3")];
   const token = await studio.cluster.token(room, "fan", "listener");
-  await page.evaluate((given) => probe.listen({ ...given, transport: "websocket" }), { url, token });
+  await studio.listenAt(page, FIRST, { url, token, transport: "websocket" });
   assert.equal(await protectedAwayFrom(page, ""), FIRST);
 
   await Promise.all(BRIDGES.map((node) => studio.kill(t, node)));

@@ -1,5 +1,5 @@
 /** Runs in the browser, on a page of another origin than the relay's, and is called by the tests. */
-import { Listener, type Options, Speaker } from "../../src/index.js";
+import { Listener, type Options, Speaker, type Status } from "../../src/index.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
   power = 0;
@@ -27,10 +27,15 @@ const TAP = `onrtctransform = ({ transformer }) => {
   transformer.readable.pipeThrough(new TransformStream({ transform })).pipeTo(transformer.writable);
 };`;
 
+/** A server that is busy for a moment turns a newcomer away, as any may on a slow machine. */
+const ASK_AGAIN_MS = 500;
+const MOST_ASKS = 20;
+
 export class Probe {
   listener: Listener | undefined;
   speaker: Speaker | undefined;
   states: string[] = [];
+  wasUnheard = false;
   frames: { sequence: number; atMs: number }[] = [];
   /** Where each packet that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
@@ -43,8 +48,8 @@ export class Probe {
   #peer: RTCPeerConnection | undefined;
   #stream: MediaStream | undefined;
 
-  /** A WHEP player that knows nothing of Stagecast. Returns the URL of its session. */
-  async playStock(url: string, token: string): Promise<string> {
+  /** A WHEP player that knows nothing of Stagecast. Returns the URL of its session. One that insists follows no redirect. */
+  async playStock(url: string, token: string, insists = false): Promise<string> {
     const peer = new RTCPeerConnection();
     this.#peer = peer;
     const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
@@ -60,7 +65,14 @@ export class Probe {
     peer.onconnectionstatechange = () => this.states.push(peer.connectionState);
     await peer.setLocalDescription();
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/sdp" };
-    const response = await fetch(`${url}/v1/whep`, { method: "POST", headers, body: peer.localDescription?.sdp });
+    const redirect = insists ? "manual" : "follow";
+    const offer = () =>
+      fetch(`${url}/v1/whep`, { method: "POST", headers, body: peer.localDescription?.sdp, redirect });
+    let response = await offer();
+    for (let asks = 1; asks < MOST_ASKS && (await isTurnedAway(response)); asks++) {
+      await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));
+      response = await offer();
+    }
     await peer.setRemoteDescription({ type: "answer", sdp: await response.text() });
     return new URL(response.headers.get("Location") ?? "", response.url).href;
   }
@@ -98,7 +110,10 @@ export class Probe {
 
   async speak(options: Options): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-    this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
+    const onStatus = (status: Status) => {
+      this.wasUnheard ||= status.unheard === true;
+    };
+    this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), { ...options, onStatus });
   }
 
   /** Notes when each frame is handed to a decoder, which is when a WebSocket listener has let it through. */
@@ -167,7 +182,11 @@ export class Probe {
     socket.binaryType = "arraybuffer";
     socket.onopen = () => [token, "0"].map((text) => socket.send(text));
     socket.onmessage = ({ data }) => {
-      if (typeof data === "string") return socket.send("0");
+      if (typeof data === "string") {
+        if (JSON.parse(data).reason === "overloaded") setTimeout(() => this.countFrames(url, token), ASK_AGAIN_MS);
+        else socket.send("0");
+        return;
+      }
       const field = (at: number) => Number(new DataView(data).getBigUint64(at));
       this.frames.push({ sequence: field(8), atMs: performance.now() });
     };
@@ -187,6 +206,10 @@ export class Probe {
     await context.close();
     return loudness.slice(0, windows);
   }
+}
+
+async function isTurnedAway(response: Response): Promise<boolean> {
+  return response.type === "opaqueredirect" || (await response.clone().text()).startsWith("overloaded");
 }
 
 declare global {

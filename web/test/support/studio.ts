@@ -3,6 +3,7 @@ import type { ChildProcess } from "node:child_process";
 import type { Server } from "node:http";
 import type { TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
+import type { Options } from "../../src/index.js";
 import { launch, serveProbe } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 import { Speech, WINDOW_SAMPLES } from "./speech.js";
@@ -67,6 +68,18 @@ export class Studio {
     test.after(() => page.close());
     await page.goto(this.probe.url);
     return page;
+  }
+
+  /** Has the client listen at this node, which its first URL leads to. If it is sent on, as from a busy one, it starts over. */
+  async listenAt(page: Page, node: string, options: Options): Promise<void> {
+    await eventually(`a seat at ${node}`, async () => {
+      await page.evaluate((given) => {
+        probe.listener?.close();
+        probe.states = [];
+        probe.listen(given);
+      }, options);
+      return (await eventually("a connection", () => page.evaluate(() => probe.listener?.status?.server))) === node;
+    });
   }
 
   /** Kills a node, which is started again when the test ends. */

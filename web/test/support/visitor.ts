@@ -1,7 +1,10 @@
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { eventually } from "./cluster.js";
+import { eventually, sleep } from "./cluster.js";
+
+/** For the request with which a listener says goodbye. */
+const LEAVE_MS = 500;
 
 /** Somebody who has the room page open on a phone. With `SCREENSHOTS` set to a folder, what they are told is saved. */
 export class Visitor {
@@ -42,6 +45,24 @@ export class Visitor {
     });
     const folder = process.env.SCREENSHOTS;
     if (folder) await this.page.screenshot({ path: join(folder, `${wanted.source.replace(/\W+/g, "-")}.png`) });
+  }
+
+  /** Listens at the node that served the page. If it is sent on, as from a busy one, it starts over. */
+  async listensAt(node: string, onSentOn = () => {}): Promise<void> {
+    let redirected = false;
+    this.page.on("response", (response) => {
+      redirected ||= response.status() === 307;
+    });
+    await eventually(`a seat at ${node}`, async () => {
+      redirected = false;
+      await this.press("Listen");
+      const server = await eventually("a seat", async () => / to (cell-\S+)/.exec(await this.text())?.[1]);
+      if (server === node && !redirected) return true;
+      await this.press("Stop listening");
+      await sleep(LEAVE_MS);
+      onSentOn();
+      return false;
+    });
   }
 
   hearsSpeech(): Promise<unknown> {
