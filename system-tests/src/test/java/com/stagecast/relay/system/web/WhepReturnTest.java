@@ -69,6 +69,29 @@ class WhepReturnTest {
         assertThat(show.gapMs()).as("the gap with both of its servers gone").isLessThan(500);
     }
 
+    /** They add up to a step in the index of over 32,767, which SRTP takes for one backwards. */
+    @Test
+    @KnownIssue("packets that it could open")
+    void canFollowTwelveTakeoversInOneSilence() throws Exception {
+        Show show = new Show(1);
+        show.run(110_000); // the step depends on where it starts
+        show.cluster.ok(new Write.RevokeFloor(Show.ROOM));
+        show.run(1000);
+        int heard = show.packets.size();
+
+        for (int turn = 0; turn < 12; turn++) {
+            Node sender = turn % 2 == 0 ? show.owner : show.standby;
+            show.edges.kill(sender);
+            show.run(2500);
+            show.edges.start(sender);
+            show.run(4000);
+        }
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "ana"));
+        show.run(1000);
+
+        assertThat(show.packets.size() - heard).as("packets that it could open").isPositive();
+    }
+
     @Test
     void isNotShutOutByAnOwnerThatHearsItsStandbyButIsNotHeard() throws Exception {
         Show show = new Show(1);
