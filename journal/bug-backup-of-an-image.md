@@ -10,6 +10,8 @@
 
 **Rejected.** Going by what `records status` says, which comes a second late. Refusing whenever no broker is heard, which would leave a registry that runs alone without backups.
 
-**Cost.** None. A registry that has heard no broker since it started cannot tell that it is behind, and nor can a directory.
+**Cost.** None.
 
-**Test.** `RestoreTest.aRegistryThatWasPutBackFromAnImageGivesNoBackup`.
+**Left.** A registry that has heard no broker since it started cannot tell that it is behind, and nor can a directory.
+
+**Test.** `RestoreTest.aRegistryThatWasPutBackFromAnImageGivesNoBackup`, and `norDoesOneThatHearsNoOtherNode`, which is expected to fail.

@@ -2,6 +2,7 @@ package com.stagecast.relay.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
@@ -28,6 +29,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -139,14 +141,37 @@ class RestoreTest {
 
     @Test
     void aRegistryThatWasPutBackFromAnImageGivesNoBackup() throws Exception {
+        Node member = putCoreBackFromAnImage();
+        RunningNode core = RunningNode.start(dir, "core", Hooks.NONE);
+        running.put("core", core);
+        await(() -> core.whyNotReady().toString().contains("lacks records"));
+
+        assertThatIOException().isThrownBy(() -> backUp(member)).withMessageContaining("lacks records");
+    }
+
+    @Test
+    @KnownIssue("a backup of the image")
+    void norDoesOneThatHearsNoOtherNode() throws Exception {
+        Node member = putCoreBackFromAnImage();
+        stop("broker");
+        stop("cell");
+        running.put("core", RunningNode.start(dir, "core", Hooks.NONE));
+
+        assertThat(catchThrowable(() -> backUp(member)))
+                .as("a refusal, and not a backup of the image")
+                .hasMessageContaining("lacks records");
+    }
+
+    /** It is left stopped, and lacks a room that the other nodes have. */
+    private Node putCoreBackFromAnImage() throws Exception {
         Node member = issue(FreePorts.forNodes(3), "core", "broker", "cell").getFirst();
         start("core", "broker", "cell");
-        Path records = dir.records("core", Role.REGISTRY);
+        Path disk = dir.records("core", Role.REGISTRY).getParent();
         Path image = folder.resolve("image");
         stop("core");
-        try (Stream<Path> files = Files.walk(records)) {
+        try (Stream<Path> files = Files.walk(disk)) {
             for (Path file : files.toList()) {
-                Files.copy(file, image.resolve(records.relativize(file)));
+                Files.copy(file, image.resolve(disk.relativize(file)));
             }
         }
         start("core");
@@ -154,13 +179,9 @@ class RestoreTest {
         awaitEveryCopy();
 
         stop("core");
-        Files.move(records, folder.resolve("lost"));
-        Files.move(image, records);
-        RunningNode core = RunningNode.start(dir, "core", Hooks.NONE);
-        running.put("core", core);
-        await(() -> core.whyNotReady().toString().contains("lacks records"));
-
-        assertThatIOException().isThrownBy(() -> backUp(member)).withMessageContaining("lacks records");
+        Files.move(disk, folder.resolve("lost"));
+        Files.move(image, disk);
+        return member;
     }
 
     @Test
