@@ -125,14 +125,17 @@ final class Warden {
 
     /** Whether a bridge may be bringing its cell rooms that these others are not known to get, on either lane. */
     boolean isNeeded(Node bridge, List<Node> others) {
-        Predicate<Slot> arrives =
-                slot -> catalog.node(slot.broker()) instanceof Node broker && coverage.reaches(broker, others, 0);
+        Predicate<Slot> arrives = slot -> isHeldBy(slot, broker -> coverage.reaches(broker, others, 0));
         return catalog.slots().stream()
-                .filter(slot -> catalog.node(slot.broker()) instanceof Node broker
-                        && coverage.mayReach(broker, List.of(bridge)))
+                .filter(slot -> isHeldBy(slot, broker -> coverage.mayReach(broker, List.of(bridge))))
                 .filter(arrives.negate())
                 .anyMatch(slot -> !placement.twins(slot).stream().allMatch(arrives)
                         || catalog.slots().stream().noneMatch(arrives));
+    }
+
+    private boolean isHeldBy(Slot slot, Predicate<Node> test) {
+        Node broker = catalog.node(slot.broker());
+        return broker != null && test.test(broker);
     }
 
     /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */
