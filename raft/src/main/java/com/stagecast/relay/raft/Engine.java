@@ -117,7 +117,7 @@ final class Engine implements AutoCloseable {
         caller = new Caller(tls);
         census = new CensusTaker(caller, setup.impairment(), setup.seeds());
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
-        turnover = new Turnover(setup, directory, replica, census, this::records);
+        turnover = new Turnover(setup, directory, replica, census, this::records, proposals::isLetFound);
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(

@@ -50,6 +50,22 @@ public final class GroupAdmin implements AutoCloseable {
         return ask(members, Call.STANDING);
     }
 
+    /** For an operator, if two of these lead and neither's group has the other. */
+    public static Optional<String> splitAmong(List<Standing> answers) {
+        List<Standing> leaders =
+                answers.stream().filter(it -> it.leads() && it.led()).toList();
+        for (Standing one : leaders) {
+            for (Standing other : leaders) {
+                if (!one.equals(other) && !one.lists(other.name()) && !other.lists(one.name())) {
+                    return Optional.of(
+                            one.name() + " and " + other.name() + " each lead a group of their own. Stop the"
+                                    + " one with the old records, empty its folder, and start it with the present cluster file");
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Fails if a member is seen to be at work, even one that the cluster file has dropped. */
     public void requireStopped() throws IOException {
         List<Standing> answers = everyStanding();
@@ -68,7 +84,12 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** Makes the cluster file's members the group, and returns when the newcomers have caught up. They must be running. */
     public void setMembers() throws IOException, InterruptedException {
-        List<Member> current = leaderAmong(everyStanding()).members();
+        List<Standing> before = everyStanding();
+        Optional<String> split = splitAmong(before);
+        if (split.isPresent()) {
+            throw new IOException(split.get());
+        }
+        List<Member> current = leaderAmong(before).members();
         List<Member> newcomers =
                 members.stream().filter(member -> !current.contains(member)).toList();
         for (Member newcomer : newcomers) {

@@ -75,6 +75,13 @@ final class LoneStart {
         if (answers.stream().anyMatch(solitude::isOutgrownBy)) {
             return setAside(setup, directory);
         }
+        for (Standing other : answers) {
+            if (solitude.isRivalledBy(other)) {
+                throw new IOException(
+                        other.name() + " is at work in a group without " + setup.name()
+                                + ", which would lead a second. Stop the one with the old records, empty its folder, and start it again");
+            }
+        }
         List<String> silent = others.stream()
                 .map(Member::name)
                 .filter(name -> answers.stream().noneMatch(other -> other.name().equals(name)))

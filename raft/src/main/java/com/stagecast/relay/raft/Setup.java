@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft;
 
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.Impairment;
@@ -30,14 +31,17 @@ record Setup(
         Impairment impairment,
         Tuning tuning) {
 
-    /** For the next start of the log in this process. A member that has had records founds no group, whatever its disk has. */
+    /**
+     * For the next start of the log in this process. A member that has had records founds no group, whatever its disk has.
+     * A directory's newcomers found theirs by a {@link Turnover}.
+     */
     Setup renewed(List<Member> file, boolean hadRecords, boolean letFound) {
         boolean listed = file.stream().anyMatch(member -> member.name().equals(name));
         return new Setup(
                 group,
                 name,
                 listed ? file : seeds,
-                (newcomer && !letFound) || hadRecords,
+                (newcomer && !(letFound && group.role() == Role.REGISTRY)) || hadRecords,
                 bind,
                 path,
                 counters,

@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.gate.Census;
 import com.stagecast.relay.raft.gate.CensusTaker;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -50,6 +52,7 @@ final class Turnover {
     private final Replica replica;
     private final CensusTaker others;
     private final CheckedSupplier<Archive, IOException> ownRecords;
+    private final BooleanSupplier letFound;
     private final boolean mayFound;
     private volatile Reseed.@Nullable Order order;
     private volatile Reseed.@Nullable Draft draft;
@@ -61,13 +64,15 @@ final class Turnover {
             DataDirectory directory,
             Replica replica,
             CensusTaker others,
-            CheckedSupplier<Archive, IOException> ownRecords)
+            CheckedSupplier<Archive, IOException> ownRecords,
+            BooleanSupplier letFound)
             throws IOException {
         this.setup = setup;
         this.directory = directory;
         this.replica = replica;
         this.others = others;
         this.ownRecords = ownRecords;
+        this.letFound = letFound;
         files = new Reseed(directory);
         order = files.order().orElse(null);
         draft = files.draft().orElse(null);
@@ -107,6 +112,10 @@ final class Turnover {
 
     /** Returns whether the member must now close its log, and then {@link #finish}. */
     boolean onCensus(Census census) throws IOException, InterruptedException {
+        if (isToRefound(census)) {
+            order = files.give(Archive.empty(setup.group().name()));
+            return false;
+        }
         Standing self = census.self();
         History.Pending pending = self.history().pending();
         Reseed.Order given = order;
@@ -135,6 +144,21 @@ final class Turnover {
             }
         }
         return leavingFor != 0;
+    }
+
+    /**
+     * A cell of this name may have had a directory before, whose members can come back with their disks. So newcomers begin a
+     * later history, as an empty restore does. The first by name gives the order, since a second would replace theirs.
+     */
+    private boolean isToRefound(Census census) {
+        return letFound.getAsBoolean()
+                && setup.group().role() == Role.DIRECTORY
+                && setup.seeds().stream().allMatch(member -> setup.name().compareTo(member.name()) <= 0)
+                && replica.appliedIndex() < 0
+                && !directory.hasSetAnythingAside()
+                && census.silent().isEmpty()
+                && census.lacksFounder()
+                && census.holderOfOrder().isEmpty();
     }
 
     /** Once the log is closed. Returns whether the member has left its history. */

@@ -92,6 +92,15 @@ final class TestMember implements Impairment, AutoCloseable {
         env.post(() -> how.accept(log.fellows()));
     }
 
+    /** As the registry does for a cell that has no directory. */
+    void letFound() {
+        env.post(log::letFound);
+    }
+
+    long historyStart() {
+        return env.ask(log::historyStart);
+    }
+
     boolean leads() {
         return env.ask(log::isLeader);
     }

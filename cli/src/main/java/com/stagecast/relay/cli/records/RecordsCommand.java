@@ -34,7 +34,7 @@ public final class RecordsCommand {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Command(description = "Show where each member stands. Exits with 1 unless all are at work under a leader.")
+    @Command(description = "Show where each member stands. Exits with 1 unless all are at work under one leader.")
     int status(@Mixin Target target) throws IOException {
         try (GroupAdmin admin = target.connect()) {
             List<Standing> answers = admin.status();
@@ -51,11 +51,12 @@ public final class RecordsCommand {
             answers.stream()
                     .filter(answer -> !answer.trouble().isEmpty())
                     .forEach(answer -> err().println(answer.name() + " " + answer.trouble()));
+            GroupAdmin.splitAmong(answers).ifPresent(err()::println);
             boolean allCaughtUp = answers.stream()
                             .filter(answer -> answer.led() && answer.trouble().isEmpty())
                             .count()
                     == target.nodes().size();
-            return allCaughtUp && answers.stream().anyMatch(Standing::leads) ? 0 : 1;
+            return allCaughtUp && answers.stream().filter(Standing::leads).count() == 1 ? 0 : 1;
         }
     }
 

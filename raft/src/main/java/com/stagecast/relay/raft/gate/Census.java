@@ -54,7 +54,7 @@ public record Census(Standing self, List<Standing> others, List<Member> listed) 
     }
 
     /** Whether nobody has records, although all were added to a group that had some. */
-    boolean lacksFounder() {
+    public boolean lacksFounder() {
         return last().equals(Standing.NOTHING)
                 && inGroup().noneMatch(standing -> standing.history().mayFound());
     }

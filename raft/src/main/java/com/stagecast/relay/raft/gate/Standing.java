@@ -49,6 +49,10 @@ public record Standing(
         return stands && other.disk != Disk.EMPTY && history.start() > Math.max(0, other.last.getIndex());
     }
 
+    public boolean lists(String member) {
+        return members.stream().map(Member::name).anyMatch(member::equals);
+    }
+
     public byte[] toBytes() {
         Writer out = new Writer().text(name).u64(term).u64(last.getTerm()).u64(last.getIndex());
         out.choice(disk).bool(caughtUp).bool(led).bool(leads).list(members, (to, member) -> member.write(to));

@@ -82,8 +82,10 @@ public final class Reseed {
         }
     }
 
-    private void give(@Nullable Archive backup) throws IOException {
-        Durable.write(order, new Order(System.currentTimeMillis(), backup).toBytes());
+    public Order give(@Nullable Archive backup) throws IOException {
+        Order given = new Order(System.currentTimeMillis(), backup);
+        Durable.write(order, given.toBytes());
+        return given;
     }
 
     public boolean isPending() {

@@ -18,6 +18,7 @@ public final class Solitude {
     private static final int BYTES = 2 * Long.BYTES;
 
     private final String name;
+    private final long historyStart;
     private final Path note;
     private final Path mark;
     private volatile @Nullable TermIndex since;
@@ -25,6 +26,7 @@ public final class Solitude {
     /** Before the log is opened. */
     public Solitude(String name, DataDirectory directory, Repair.Contents disk) throws IOException {
         this.name = name;
+        historyStart = disk.snapshot().origin().historyStart();
         note = directory.groupFolder().resolve("alone");
         mark = directory.groupFolder().resolve("outgrown");
         if (!disk.members().equals(List.of(name))) {
@@ -66,7 +68,12 @@ public final class Solitude {
                 && isOutgrownBy(other.last())
                 && other.history().start() <= own.getIndex()
                 && other.members().size() > 1
-                && other.members().stream().anyMatch(member -> member.name().equals(name));
+                && other.lists(name);
+    }
+
+    /** Whether the other is at work in a group without this member, and neither history replaces the other. */
+    public boolean isRivalledBy(Standing other) {
+        return other.led() && !other.lists(name) && other.history().start() == historyStart;
     }
 
     public synchronized void markOutgrown() throws IOException {
