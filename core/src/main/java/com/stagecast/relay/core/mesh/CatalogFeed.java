@@ -71,7 +71,7 @@ public final class CatalogFeed {
     private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
     private final NavigableMap<Long, Runnable> early = new TreeMap<>(); // overtook the entries up to their key
     private final Writer out = new Writer();
-    private BiConsumer<Link, RemovedParticipant> onKeptRemoval = (_, _) -> {};
+    private BiConsumer<Link, RemovedParticipant> onKeptRemoval;
     private long pushedVersion;
     private long pushAtNs;
     private long askAtNs;
@@ -110,7 +110,8 @@ public final class CatalogFeed {
         copyReceiver = new CopyReceiver(env, catalog, this::onCopy);
         currency = new Currency(env, role, catalog, links);
         capacities = new Capacities(context, role, catalog, links);
-        keptRemovals = new KeptRemovals(catalog, links);
+        keptRemovals = new KeptRemovals(role, catalog, links);
+        onKeptRemoval = role == Role.DIRECTORY ? (_, removed) -> keptRemovals.passOn(removed) : (_, _) -> {};
         urgentRemovals = new UrgentRemovals(role, links);
     }
 
