@@ -4,7 +4,9 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,7 +22,11 @@ final class Departure {
     private final String name;
     private final LongSupplier startedMs;
     private final Counter onAir;
-    private long inheritedDeadlineMs = UNKNOWN;
+
+    /** Those that it was started into, or that were called off or moved. A restore can bring them back. */
+    private final Set<Long> voidDeadlinesMs = new HashSet<>();
+
+    private long deadlineMs = UNKNOWN;
 
     /** Its times are those of the cluster's clock, which a process has yet to learn when it starts. */
     Departure(String name, LongSupplier startedMs, Counter onAir) {
@@ -40,12 +46,13 @@ final class Departure {
         if (!catalog.hasCaughtUp() || self == null) {
             return false;
         }
-        if (inheritedDeadlineMs == UNKNOWN) {
-            inheritedDeadlineMs = self.drainByMs();
+        if (deadlineMs != self.drainByMs()) {
+            voidDeadlinesMs.add(deadlineMs == UNKNOWN ? self.drainByMs() : deadlineMs);
+            deadlineMs = self.drainByMs();
         }
         // The first catalog may be a stale one, after which a drain from long ago would look new.
         return self.drainByMs() > startedMs.getAsLong()
-                && self.drainByMs() != inheritedDeadlineMs
+                && !voidDeadlinesMs.contains(self.drainByMs())
                 && nowMs >= self.drainByMs() + GOODBYES_MS
                 // A speaker may have come in, or been given the floor, after the drain was accepted.
                 && onAir.value() == 0

@@ -41,6 +41,21 @@ class DepartureTest {
     }
 
     @Test
+    void staysCalledOffThoughARestoreBringsTheDrainBack() {
+        see(0);
+        see(DEADLINE_MS);
+        see(0);
+        see(DEADLINE_MS + 1);
+        see(0);
+
+        see(DEADLINE_MS);
+        assertThat(departure.isDue(catalog, AFTER_MS)).isFalse();
+
+        see(DEADLINE_MS + 2);
+        assertThat(departure.isDue(catalog, AFTER_MS)).isTrue();
+    }
+
+    @Test
     void sparesAProcessThatWasStartedIntoADrainUntilTheNextOne() {
         assertThat(departure.isDue(catalog, STARTED_MS)).isFalse();
         see(DEADLINE_MS);
