@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,6 +88,21 @@ class SecondGroupTest {
                 assertThatThrownBy(admin::setMembers).hasMessageContaining("each lead a group");
             }
             assertThat(group.get("successor").leads()).isTrue();
+        }
+    }
+
+    /** Other nodes go by the histories alone, so they would hear both. */
+    @Test
+    @KnownIssue("a history that tells the two apart")
+    void aSuccessorOfNoNewcomersIsToldFromTheRemovedDirectory() {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            long removed = group.startAll().leader().historyStart();
+            retireTheOnlyMember(group);
+            group.seeds.add(TestGroup.newMember("successor"));
+
+            assertThat(group.startAll().leader().historyStart())
+                    .as("a history that tells the two apart")
+                    .isGreaterThan(removed);
         }
     }
 
