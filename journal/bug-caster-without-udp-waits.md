@@ -1,22 +1,21 @@
-# A browser caster that lost UDP left its room silent for about 10 s
+# A browser caster that loses UDP leaves its room silent for about 10 s
 
 **Found by** a model-run test in Chromium, which dropped the speaker's UDP and left TCP alone.
 
 **How it showed.** The room was silent for 8.4 to 10.7 s.
 
-**Cause.** The client waited for Chromium to give the connection up, and then for 3 s on a new one, before it turned to WebSocket.
+**Cause.** The client waits for Chromium to give the connection up, and then for 3 s on a new one, before it turns to WebSocket.
 
-**Fix.** The status says `unheard` once the node has had no packet for a second. If a later status still says so, and the browser has sent 25 more packets meanwhile, the speaker turns to WebSocket.
-Its old connection sends on until the new one is up. Four real runs had gaps of 2.2 to 3.0 s.
+**Tried, and undone.** The status said when the node had had no packet for a second. If a later one still said so, and the browser had sent 25 more packets meanwhile, the speaker turned to WebSocket.
+Eight real runs had gaps of 2.2 to 3.0 s. A muted track, a suspended source, a blocked page, breaks of 1.5 s, a waiting backup and `transport: "webrtc"` all stayed on WebRTC.
 
-In Chromium these stay on WebRTC: a muted track, a source that is suspended for 6 s, a page that is blocked for 2 s, breaks of 1.5 s in UDP or in the whole network, and `transport: "webrtc"`.
-A backup that waits stays too, and takes over in 220 ms. No timer is involved, so a background tab should act alike; that was not tried. Nothing here leads back to WebRTC, so the client cannot flap.
+A model-run test of that change found two casters whom it silenced for good, after a loss of UDP that WebRTC outlives:
 
-**Rejected, and not built.** `onAir: false` as the sign: it is also false while the node's catalog and the brokers differ about the floor.
-Turning at the first `unheard`: an interrupted microphone, or a short break in Wi-Fi, would put a caster on TCP for the rest of the show.
+- At a round trip of 400 ms every frame on WebSocket is too old. After 3.5 s without UDP the room got none of 1,500 frames, against all of them before the change.
+- On a page whose content security policy forbids `data:` scripts the microphone's worklet does not load, and the client went on trying WebSocket.
 
-**Still open.** The gap is over 500 ms. To close it, a caster would have to send by both transports all the time.
+Both come from giving up a connection that would recover for one that has not been seen to work. By the code, a loss of UDP that outlasts Chromium's patience leads those two casters to the same end.
 
-**Cost.** A caster whose UDP is away for 2 to 5 s now stays on WebSocket, where it used to carry on by WebRTC. The status gains a field, which is absent in ordinary running.
+**Still open.** A safe fix would keep the old connection until the new one is heard, and go back to WebRTC when it is not. Even that leaves over 500 ms, unless a caster sends by both transports all the time.
 
-**Test.** `web/test/lost-udp.test.ts`, whose second test is expected to fail, and `SilentEncoderTest.isToldThatItIsUnheard…`.
+**Test.** `web/test/lost-udp.test.ts` is expected to fail.

@@ -93,8 +93,7 @@ export abstract class Keeper {
       if (trouble.blamesToken && this.#current?.stillPlays) await this.#current.silent;
       // A room that was made a moment ago may not have reached this server yet.
       const missing = trouble.reason === "no_such_room" && failures >= 3;
-      const blamesTransport = refusal !== undefined || trouble.reason === "udp_blocked";
-      const turned = blamesTransport && this.#transports.turnsFrom(trouble);
+      const turned = refusal !== undefined && this.#transports.turnsFrom(refusal);
       if ((trouble.isFinal && !turned) || missing || this.#isEnded()) return this.#end(trouble);
 
       failures = refusal ? failures + 1 : 0;

@@ -28,8 +28,6 @@ export interface Status {
   onAir: boolean;
   /** Whether this speaker has the floor, but waits while another connection of the same participant is heard. */
   yielding: boolean;
-  /** Present once none of this speaker's audio has reached the server in time for a second. */
-  unheard?: true;
 }
 
 type Message =

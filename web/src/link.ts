@@ -18,8 +18,6 @@ export class Link {
   /** What a listener hears. */
   stream: MediaStream | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
-  /** Takes each status of a speaker, and tells whether what it sends by UDP is being lost. */
-  losesUdp: (status: Status) => Promise<boolean> = async () => false;
 
   readonly #cleanups: (() => void)[] = [];
   #closed = false;
@@ -87,8 +85,8 @@ export class Link {
   }
 
   /** Asks for a successor, and plays on until that is there. */
-  move(reason = "asked_to_move"): void {
+  move(): void {
     this.stillPlays = true;
-    this.fail(new RelayError(reason));
+    this.fail(new RelayError("asked_to_move"));
   }
 }

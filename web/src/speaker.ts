@@ -1,10 +1,9 @@
 import { Keeper, type Options } from "./keeper.js";
-import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { RelayError } from "./relay-error.js";
 import { encodeMicrophone } from "./socket-microphone.js";
 import type { Transport } from "./transports.js";
-import { lossMeter, negotiate, peerConnection } from "./webrtc.js";
+import { negotiate, peerConnection } from "./webrtc.js";
 
 /**
  * Sends a microphone to the room that a speaker's token names. It is heard whenever the application's backend has
@@ -14,14 +13,12 @@ import { lossMeter, negotiate, peerConnection } from "./webrtc.js";
  */
 export class Speaker extends Keeper {
   readonly #track: MediaStreamTrack;
-  readonly #mayTurn: boolean;
 
   constructor(microphone: MediaStream, options: Options) {
     const [track] = microphone.getAudioTracks();
     if (!track) throw new TypeError("the stream has no audio track");
     super(options, 0);
     this.#track = track;
-    this.#mayTurn = !options.transport;
   }
 
   protected override async dial(link: Link, transport: Transport, base: URL, token: string): Promise<void> {
@@ -32,7 +29,6 @@ export class Speaker extends Keeper {
     if (transport === "webrtc") {
       const peer = peerConnection(link);
       peer.addTransceiver(this.#track, { direction: "sendonly" });
-      if (this.#mayTurn) link.losesUdp = lossMeter(peer);
       return negotiate(link, peer, new URL("whip", base), token);
     }
     const { line, ready } = link.openLine(new URL("speak", base), token);
@@ -46,10 +42,5 @@ export class Speaker extends Keeper {
       packet.copyTo(message.subarray(8));
       line.send(message);
     });
-  }
-
-  /** The browser would take many seconds to give the connection up. */
-  protected override onStatus(link: Link, status: Status): void {
-    void link.losesUdp(status).then((loses) => loses && link.move("udp_blocked"));
   }
 }

@@ -1,13 +1,9 @@
-import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { RelayError } from "./relay-error.js";
 
 /** ICE and DTLS take four round trips, and the server may wait 400 ms for its standby. */
 const CONNECT_MS = 3000;
 const HTTP_MS = 6000;
-
-/** Half a second of audio, which is more than can still be on its way. */
-const LOST_PACKETS = 25;
 
 /** How the relay refuses an offer as such. Any other answer that is not in its words comes from something in between. */
 const BAD_OFFER = [400, 413, 415, 422];
@@ -54,23 +50,6 @@ export function delayMeter(peer: RTCPeerConnection): () => Promise<number | unde
       (audio.jitterBufferEmittedCount - last.jitterBufferEmittedCount);
     last = audio;
     return 1000 * (bufferedS + (path?.currentRoundTripTime ?? 0) / 2);
-  };
-}
-
-/**
- * Tells whether the server still hears nothing after more packets have been sent. Its word alone is not enough: a
- * microphone that the system has interrupted sends none, and after a break in the whole network old statuses come at once.
- */
-export function lossMeter(peer: RTCPeerConnection): (status: Status) => Promise<boolean> {
-  let unheard: { sentBefore?: number } | undefined;
-  return async (status) => {
-    unheard = status.unheard && (unheard ?? {});
-    const spell = unheard;
-    if (!spell) return false;
-    const reports = [...(await peer.getStats()).values()];
-    const sent: number = reports.find((report) => report.type === "outbound-rtp")?.packetsSent ?? 0;
-    spell.sentBefore ??= sent;
-    return spell === unheard && sent - spell.sentBefore >= LOST_PACKETS;
   };
 }
 

@@ -55,7 +55,6 @@ test("a listener and a speaker whose network starts to block UDP turn to WebSock
 
   gate.blocks = () => true;
   await eventually("WebSockets", async () => (await transports()) === "websocket,websocket", 40_000);
-  assert.ok(await page.evaluate(() => probe.wasUnheard), "the speaker was told why");
   await studio.hears(page, "ben");
 });
 

@@ -4,7 +4,6 @@ import type { TestContext } from "node:test";
 export class Peer {
   static opened: Peer[] = [];
   readonly connectionState = "connected";
-  packetsSent = 0;
   closed = false;
 
   constructor() {
@@ -18,10 +17,6 @@ export class Peer {
   addTransceiver(): void {}
   async setLocalDescription(): Promise<void> {}
   async setRemoteDescription(): Promise<void> {}
-
-  async getStats(): Promise<object[]> {
-    return [{ type: "outbound-rtp", packetsSent: this.packetsSent }];
-  }
 
   close(): void {
     this.closed = true;

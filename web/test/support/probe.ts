@@ -1,5 +1,5 @@
 /** Runs in the browser, on a page of another origin than the relay's, and is called by the tests. */
-import { Listener, type Options, Speaker, type Status } from "../../src/index.js";
+import { Listener, type Options, Speaker } from "../../src/index.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
   power = 0;
@@ -35,7 +35,6 @@ export class Probe {
   listener: Listener | undefined;
   speaker: Speaker | undefined;
   states: string[] = [];
-  wasUnheard = false;
   frames: { sequence: number; atMs: number }[] = [];
   /** Where each packet that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
@@ -110,10 +109,7 @@ export class Probe {
 
   async speak(options: Options): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-    const onStatus = (status: Status) => {
-      this.wasUnheard ||= status.unheard === true;
-    };
-    this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), { ...options, onStatus });
+    this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
   }
 
   /** Notes when each frame is handed to a decoder, which is when a WebSocket listener has let it through. */

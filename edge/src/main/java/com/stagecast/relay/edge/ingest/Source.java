@@ -178,9 +178,8 @@ public final class Source implements Session, SpeakerEvents {
     @Override
     public Status status() {
         boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
-        boolean unheard = isUnheard();
-        boolean reachesRoom = hasLane && onAir && !unheard;
-        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding, unheard);
+        boolean reachesRoom = hasLane && onAir && !isUnheard();
+        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding);
     }
 
     private boolean isUnheard() {

@@ -32,7 +32,6 @@ public interface Session {
      *     a standby
      * @param onAir whether the brokers take this session's audio
      * @param yielding whether its participant has the floor, and is heard from another source
-     * @param unheard whether this speaker's audio has stopped reaching this server in time, with or without the floor
      */
     record Status(
             long room,
@@ -41,15 +40,13 @@ public interface Session {
             boolean hasStandby,
             boolean mustMove,
             boolean onAir,
-            boolean yielding,
-            boolean unheard) {
+            boolean yielding) {
         public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
-            return new Status(room, participant, ageNs, standby, move, false, false, false);
+            return new Status(room, participant, ageNs, standby, move, false, false);
         }
 
-        public static Status ofSpeaker(
-                long room, String participant, boolean move, boolean onAir, boolean yielding, boolean unheard) {
-            return new Status(room, participant, 0, false, move, onAir, yielding, unheard);
+        public static Status ofSpeaker(long room, String participant, boolean move, boolean onAir, boolean yielding) {
+            return new Status(room, participant, 0, false, move, onAir, yielding);
         }
     }
 }

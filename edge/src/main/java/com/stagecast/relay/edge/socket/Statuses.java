@@ -45,9 +45,6 @@ final class Statuses {
                     room == null || room.floor().pending() ? 0 : room.floor().grant());
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
-            if (status.unheard()) {
-                json.writeBooleanField("unheard", true);
-            }
             json.writeEndObject();
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);

@@ -29,20 +29,6 @@ class SilentEncoderTest {
         assertThat(encoder.session.status().onAir()).isFalse();
     }
 
-    /** A browser turns to WebSocket on this, so being off air for want of the floor must not look the same. */
-    @Test
-    void isToldThatItIsUnheardEvenWithoutTheFloor() throws Exception {
-        Show show = new Show(1);
-        Encoder encoder = new Encoder(show, "cy");
-        shakeHands(show, encoder);
-        assertThat(encoder.session.status().onAir()).isFalse();
-        assertThat(encoder.session.status().unheard()).as("at first").isFalse();
-
-        show.run(1100);
-
-        assertThat(encoder.session.status().unheard()).as("after a second").isTrue();
-    }
-
     /** It is given dated packets, as from a WebSocket. */
     @Test
     void isNotOnAirWhileAllOfThemComeTooLate() throws Exception {
@@ -73,12 +59,10 @@ class SilentEncoderTest {
         assertThat(told.status.path("onAir").asBoolean())
                 .as("in a silence of its own")
                 .isTrue();
-        assertThat(told.status.has("unheard")).isFalse();
 
         line.fallSilent();
         show.run(2050);
         assertThat(told.status.path("onAir").asBoolean()).as("in a stall").isFalse();
-        assertThat(told.status.path("unheard").asBoolean()).isTrue();
 
         line.comeBack();
         speak(show, source, 100, 20);
