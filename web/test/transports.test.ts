@@ -34,3 +34,10 @@ test("a client stays on the socket where WebRTC has never worked", () => {
 test("a client keeps the transport that it was given", () => {
   assert.deepEqual(after(new Transports("webrtc", 1), "udp_blocked"), ["webrtc"]);
 });
+
+test("known issue: a page whose worklet does not load goes back to WebRTC", () => {
+  const tried = after(onceOnWebRtc(), "udp_blocked", "unreachable", "unreachable", "unreachable");
+
+  const expected = () => assert.ok(tried.includes("webrtc"), "it stays on the socket");
+  assert.throws(expected, /it stays on the socket/, "this is fixed: remove its mark, and its row in the README");
+});
