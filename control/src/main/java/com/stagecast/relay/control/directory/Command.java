@@ -38,6 +38,9 @@ public sealed interface Command {
     /** Marks that {@link Directory#SWEEP_NS} has passed, since a replicated state has no clock. */
     record Sweep() implements Command {}
 
+    /** The same as earlier releases wrote it, whose snapshots have nothing of the {@link Forgotten}. */
+    record BareSweep() implements Command {}
+
     /** Changes nothing. What is read once it has been applied is not stale. */
     record Read() implements Command {}
 
@@ -59,13 +62,14 @@ public sealed interface Command {
                 out.u8(2).text(server).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
             case Expire(List<Long> tenures) -> out.u8(3).list(tenures, Writer::varint);
             case EndRooms(List<Long> rooms) -> out.u8(4).list(rooms, Writer::varint);
-            case Sweep() -> out.u8(5);
+            case BareSweep() -> out.u8(5);
             case Read() -> out.u8(6);
             case Stakes(String server, long tenure, long number, List<Seat.Stake> seats) ->
                 out.u8(7).text(server).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
             case WhileFull(Stakes stakes) -> stakes.write(out.u8(20));
             case NameEra(long era) -> out.u8(8).varint(era);
             case Mark(List<Seat.At> marks) -> out.u8(9).list(marks, (to, mark) -> mark.write(to));
+            case Sweep() -> out.u8(10);
         };
     }
 
@@ -75,11 +79,12 @@ public sealed interface Command {
             case 2 -> new Batch(in.text(), in.varint(), in.varint(), in.list(Seat.At::read));
             case 3 -> new Expire(in.list(Reader::varint));
             case 4 -> new EndRooms(in.list(Reader::varint));
-            case 5 -> new Sweep();
+            case 5 -> new BareSweep();
             case 6 -> new Read();
             case 7 -> new Stakes(in.text(), in.varint(), in.varint(), in.list(Seat.Stake::read));
             case 8 -> new NameEra(in.varint());
             case 9 -> new Mark(in.list(Seat.At::read));
+            case 10 -> new Sweep();
             case 20 -> new WhileFull(readStakes(in));
             default -> throw new MalformedException("unknown directory command");
         };

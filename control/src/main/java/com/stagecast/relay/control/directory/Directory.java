@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +193,8 @@ public final class Directory implements ReplicatedState {
                 case Command.Mark(List<Seat.At> marks) -> marks.forEach(this::mark);
                 case Command.Expire(List<Long> ids) -> end(tenure -> ids.contains(tenure.id()));
                 case Command.EndRooms(List<Long> ended) -> ended.forEach(this::endRoom);
-                case Command.Sweep() -> sweep();
+                case Command.Sweep() -> sweep(forgotten::add);
+                case Command.BareSweep() -> sweep(_ -> {});
                 case Command.Read() -> {}
             }
         }
@@ -376,18 +378,20 @@ public final class Directory implements ReplicatedState {
         }
     }
 
-    private void sweep() {
+    private void sweep(Consumer<Seat> onForgotten) {
         sweeps++;
         forgotten.onSweep(sweeps);
         rooms.forEach((room, audience) -> assignments -= audience.forgetLapsedBefore(
-                sweeps - SWEEPS_KEPT, (name, assignment) -> onForgotten(new Seat(room, name), assignment)));
+                sweeps - SWEEPS_KEPT, (name, assignment) -> {
+                    onForgotten.accept(new Seat(room, name));
+                    keepMarkOf(assignment);
+                }));
         rooms.values().removeIf(audience -> audience.size() == 0);
         weigh();
     }
 
-    private void onForgotten(Seat seat, Assignment assignment) {
-        forgotten.add(seat);
-        // Until the era has a name, nobody has read presence.
+    /** Until the era has a name, nobody has read presence. */
+    private void keepMarkOf(Assignment assignment) {
         forgottenMark = era == 0 ? 0 : Math.max(forgottenMark, assignment.mark());
     }
 

@@ -152,6 +152,20 @@ class DirectoryTest implements Directory.Watcher {
         assertThat(snapshot(directory)).hasSize(emptyBytes);
     }
 
+    /** Or a member that replays them would differ from one that opens that release's snapshot of them. */
+    @Test
+    void keepsNoBitForTheSweepsOfAnEarlierRelease() throws IOException {
+        int emptyBytes = snapshot(directory).length;
+        claim("a", ANA.at(10));
+        claim("a", ANA.at(0));
+        byte[] oldSweep = {Directory.FORMAT, 5};
+
+        Stream.generate(() -> oldSweep).limit(7).forEach(directory::apply);
+
+        assertThat(directory.rooms()).isEmpty();
+        assertThat(snapshot(directory)).hasSize(emptyBytes);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 22, 23, 29})
     void takesAJoinForOnlyABidWhileATicketMayBringAnEarlierSessionBack(int sweepsBefore) throws IOException {
@@ -215,7 +229,7 @@ class DirectoryTest implements Directory.Watcher {
                         new Command.Open("c", 3),
                         new Command.Batch("a", 1, 1, List.of(ANA.at(10))),
                         new Command.Batch("b", 2, 1, List.of(ANA.at(20), new Seat(8, "cy").at(20))),
-                        new Command.Sweep(),
+                        new Command.BareSweep(),
                         new Command.Batch("c", 3, 1, List.of(BO.at(30))),
                         new Command.Expire(List.of(3L)),
                         new Command.EndRooms(List.of(8L)),
