@@ -87,7 +87,7 @@ class SecondGroupTest {
             try (GroupAdmin admin = group.admin()) {
                 assertThatThrownBy(admin::setMembers).hasMessageContaining("each lead a group");
             }
-            assertThat(group.get("successor").leads()).isTrue();
+            TestGroup.await("the successor to lead on", group.get("successor")::leads);
         }
     }
 

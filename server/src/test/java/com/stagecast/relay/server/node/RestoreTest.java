@@ -157,12 +157,13 @@ class RestoreTest {
         stop("cell");
         running.put("core", RunningNode.start(dir, "core", Hooks.NONE));
 
-        assertThat(catchThrowable(() -> backUp(member)))
-                .as("a refusal, and not a backup of the image")
-                .hasMessageContaining("lacks records");
+        Throwable refusal = catchThrowable(() -> backUp(member));
+
+        assertThat(refusal).as("a refusal, and not a backup of the image").isNotNull();
+        assertThat(refusal).hasMessageContaining("lacks records");
     }
 
-    /** It is left stopped, and lacks a room that the other nodes have. */
+    /** It is left stopped, and lacks rooms that the other nodes have. */
     private Node putCoreBackFromAnImage() throws Exception {
         Node member = issue(FreePorts.forNodes(3), "core", "broker", "cell").getFirst();
         start("core", "broker", "cell");
@@ -175,7 +176,9 @@ class RestoreTest {
             }
         }
         start("core");
-        admin(new Write.CreateRoom(ROOM));
+        for (int i = 0; i < 20; i++) {
+            admin(new Write.CreateRoom(ROOM + i));
+        }
         awaitEveryCopy();
 
         stop("core");
