@@ -18,7 +18,7 @@ Having the server take the settlement back comes too late for a phone that retur
 **Cost.** A join takes a second entry, off the path of its acknowledgement, if its participant's assignment was forgotten in the last 5 to 10 minutes, or longer ago in a cell that has had few sweeps since.
 So does a newcomer who shares a bit: by calculation 4% of them, after 320,000 have left. Up to 2 MiB of bits, and a part appended to snapshots, of one to four bytes a seat. Not measured.
 
-**Left.** A directory that begins with empty disks, or from the records of 0.2.0, does not know whom it forgot before. `GivenUpJoinTest.orIfItsDirectoryHasLost…` is expected to fail.
+**Left.** A directory that begins with empty disks, or from the records of 0.2.0, does not know whom it forgot before. `DirectoryTest.soDoesOneThatHasBegun…` is expected to fail.
 
 **Tests.** `GivenUpJoinTest.norOneWhoseAssignmentIsForgotten…` and `DirectoryTest.takesAJoinForOnlyABid…`. On real processes, all 16 phones hear again.
 `DirectoryTest.keepsAnUnclaimedAssignment…` wanted a snapshot of its empty size after seven sweeps. It now wants the name gone then, and the empty size 60 sweeps later.

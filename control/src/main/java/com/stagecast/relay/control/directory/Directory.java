@@ -381,8 +381,8 @@ public final class Directory implements ReplicatedState {
     private void sweep(Consumer<Seat> onForgotten) {
         sweeps++;
         forgotten.onSweep(sweeps);
-        rooms.forEach((room, audience) -> assignments -= audience.forgetLapsedBefore(
-                sweeps - SWEEPS_KEPT, (name, assignment) -> {
+        rooms.forEach((room, audience) ->
+                assignments -= audience.forgetLapsedBefore(sweeps - SWEEPS_KEPT, (name, assignment) -> {
                     onForgotten.accept(new Seat(room, name));
                     keepMarkOf(assignment);
                 }));

@@ -8,6 +8,7 @@ import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.core.directory.DirectoryMessage.Committed;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -185,6 +186,17 @@ class DirectoryTest implements Directory.Watcher {
         assertThat(directory.tenure("a").replaced(9)).containsExactly(ANA.at(20));
         apply(directory, nextStakes("b", bid(BO, 30)));
         assertThat(directory.verdict(bid(BO, 30))).as("a newcomer's").isEqualTo(30);
+    }
+
+    @Test
+    @KnownIssue("the verdict on a ticket from before")
+    void soDoesOneThatHasBegunWithNoRecords() {
+        apply(directory, nextStakes("b", bid(ANA, 20)));
+        claim("a", ANA.at(10));
+
+        assertThat(directory.verdict(bid(ANA, 10)))
+                .as("the verdict on a ticket from before")
+                .isEqualTo(10);
     }
 
     @Test
