@@ -10,6 +10,9 @@
 
 **Still open.** Frames that reach the node just under 400 ms old count as on air, and expire on their way to the listeners. The node does not know how long that way is, and any margin would be wrong for some of them.
 
+A model-run test of the fix sent only late packets, in bursts 1.2 s apart, and the page said "on air" for 87 to 99% of 24 s. A spell of late packets lapses after a second without one, and any packet ends a stall.
+Ending the spell only with a packet that is in time should mend that; it was not tried.
+
 **Cost.** One more check for each socket each second; not measured.
 
-**Test.** `SilentEncoderTest.isNotOnAirWhileItsSocket…`. `norWhileTheyComeOnlyJustInTime…` is expected to fail.
+**Test.** `SilentEncoderTest.isNotOnAirWhileItsSocket…`. `norWhileTheyComeOnlyJustInTime…` and `norWhileTheyComeTooLateInBursts` are expected to fail.

@@ -87,6 +87,24 @@ class SilentEncoderTest {
     }
 
     @Test
+    @KnownIssue("on air, though every burst is too late")
+    void norWhileTheyComeTooLateInBursts() throws Exception {
+        Show show = new Show(1);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        Source source = (Source) new Encoder(show, "cy").session;
+        speak(show, source, 100, 1500);
+
+        for (int burst = 0; burst < 3; burst++) {
+            show.run(1200);
+            speak(show, source, 500, 100);
+        }
+
+        assertThat(source.status().onAir())
+                .as("on air, though every burst is too late")
+                .isFalse();
+    }
+
+    @Test
     void makesWayForItsBackupOnceAllOfThemComeTooLate() throws Exception {
         Show show = new Show(1);
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
