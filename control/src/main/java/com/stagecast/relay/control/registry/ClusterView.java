@@ -100,9 +100,7 @@ final class ClusterView {
             ServerReports reports,
             Set<String> bridged,
             String build) {
-        Optional<Server> server = replies.byCell().getOrDefault(node.cell(), List.of()).stream()
-                .filter(each -> each.name().equals(node.name()))
-                .findFirst();
+        Optional<Server> server = reports.of(node);
         Health health = switch (node.roles().getFirst()) {
             case VOICE ->
                 replies.byCell().containsKey(node.cell()) ? health(reports.isSeen(node)) : byBridges(node, bridged);

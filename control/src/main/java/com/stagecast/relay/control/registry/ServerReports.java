@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -31,6 +32,15 @@ final class ServerReports {
                         reports.put(server.name(), server);
                     }
                 }));
+        // A directory that hears no bridge of its cell keeps dead servers on record, with their last figures.
+        catalog.nodes(Role.VOICE).stream()
+                .filter(server -> !isSeen(server) && !runsUnseen(server))
+                .forEach(server -> reports.remove(server.name()));
+    }
+
+    /** The last word of a server that is running, as far as anybody knows. */
+    Optional<Server> of(Node server) {
+        return Optional.ofNullable(reports.get(server.name()));
     }
 
     /** Whether its directory lists it, and its figures are of now. */

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
@@ -78,6 +79,21 @@ class CutServerTest {
 
         assertHealth(Health.UP, Health.DOWN, Health.UP);
         show.cluster.ok(new Write.RemoveNode(server.name()));
+    }
+
+    @Test
+    void countsNoListenersOnceItHasDiedWithItsBridges() {
+        List<Fan> fans = show.seat(3, TWO);
+        servers.forEach(show.cluster.fleet()::kill);
+        show.nodes(Role.BRIDGE, TWO).forEach(show.cluster.fleet()::kill);
+        show.runFor(8 * SECOND);
+
+        assertThat(fans).allMatch(Fan::hears);
+        ClusterInfo cluster = show.cluster.ok(new Read.GetCluster());
+        assertThat(cluster.cells()).extracting(ClusterInfo.CellInfo::listeners).containsExactly(3L, 0L);
+        assertThat(cluster.nodes())
+                .filteredOn(node -> node.cell().equals(TWO))
+                .allMatch(node -> node.vitals().equals(Vitals.UNKNOWN));
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.rtp.RtpHeader;
@@ -15,6 +16,8 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Times, from the ingest to a player, what the browser tests do with ffmpeg. WHIP adds only SRTP to this path. */
@@ -54,6 +57,41 @@ class SecondEncoderTest {
         encoder(show, show.cluster.nodes(Role.VOICE).get(2).node(), 2);
         show.run(1000);
         assertThat(show.cluster.call(drain)).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void aDrainIsStillRefusedOnceThatNodeIsCutFromItsDirectory() throws Exception {
+        Show show = new Show(1);
+        Node node = onAir(show);
+        Set<String> directory = show.cluster.layout().nodes(Role.DIRECTORY, node.cell()).stream()
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        show.cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, directory, 0, 0));
+        show.run(8000);
+
+        assertThat(show.cluster.call(new Write.Drain(Write.Target.NODE, node.name(), 1000)))
+                .asString()
+                .contains("CONFLICT", "comes in through " + node.name());
+    }
+
+    @Test
+    void nobodyIsOnAirThroughANodeThatDiedWithItsBridges() throws Exception {
+        Show show = new Show(1);
+        Node node = onAir(show);
+        show.cluster.fleet().kill(node);
+        show.cluster.layout().nodes(Role.BRIDGE, node.cell()).forEach(show.cluster.fleet()::kill);
+        show.run(8000);
+
+        assertThat(show.cluster.call(new Write.RemoveNode(node.name()))).isInstanceOf(Answer.Ok.class);
+    }
+
+    /** Returns the node that the floor's holder comes in through. */
+    private static Node onAir(Show show) {
+        Node node = show.cluster.nodes(Role.VOICE).get(1).node();
+        encoder(show, node, 1);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
+        show.run(1000);
+        return node;
     }
 
     private static SimProcess encoder(Show show, Node node, int ssrc) {
