@@ -102,11 +102,11 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
         SafeFiles.writePublic(jwks, set + "\n");
     }
 
-    /** The {@code aud} and {@code iss} of each listing of a key, the plainest first. One that is not listed has neither. */
+    /** The {@code aud} and {@code iss} of each listing of a key that nodes would take, the plainest first. One that is not listed has neither. */
     private List<Map<String, String>> purposes(Minter minter) throws IOException {
         String wanted = publicPart(keyOf(minter));
         List<Map<String, String>> purposes = read().stream()
-                .filter(key -> publicPart(key).equals(wanted))
+                .filter(key -> publicPart(key).equals(wanted) && isAcceptable(key))
                 .map(key -> Stream.of("aud", "iss")
                         .filter(key::containsKey)
                         .collect(Collectors.toMap(name -> name, name -> String.valueOf(key.get(name)))))
@@ -114,6 +114,15 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
                 .sorted(Comparator.comparingInt(Map::size))
                 .toList();
         return purposes.isEmpty() ? List.of(Map.of()) : purposes;
+    }
+
+    private boolean isAcceptable(Map<String, Object> key) {
+        try {
+            check(JSONObjectUtils.toJSONString(Map.of("keys", List.of(key))));
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
     }
 
     private List<Map<String, Object>> read() throws IOException {

@@ -17,6 +17,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -136,6 +137,40 @@ class KeyFilesTest {
         Files.writeString(dir.jwksFile(), inForce);
 
         assertThat(isTrusted(minter)).isTrue();
+    }
+
+    @Test
+    void mintsForNoListingOfItsKeyThatNodesRefuse() throws IOException {
+        assertThat(isTrustedAfterListingOwnKeyWith("\"aud\":[\"app\",\"web\"],"))
+                .isTrue();
+    }
+
+    @Test
+    void keepsItsAudienceWhileAnotherListingIsRefused() throws IOException {
+        listOwnKeyWith("\"aud\":\"app\",");
+
+        assertThat(isTrustedAfterListingOwnKeyWith("\"aud\":[\"web\"],", "\"aud\":\"app\","))
+                .isTrue();
+    }
+
+    @Test
+    @KnownIssue("a command's token is trusted")
+    void keepsItsAudienceWhileItsOnlyListingIsRefused() throws IOException {
+        listOwnKeyWith("\"aud\":\"app\",");
+
+        assertThat(isTrustedAfterListingOwnKeyWith("\"aud\":[\"app\",\"web\"],"))
+                .as("a command's token is trusted")
+                .isTrue();
+    }
+
+    /** By nodes that refuse the new set, and keep the one before. */
+    private boolean isTrustedAfterListingOwnKeyWith(String... members) throws IOException {
+        String inForce = Files.readString(dir.jwksFile());
+        listOwnKeyWith(members);
+        assertThatIllegalArgumentException().isThrownBy(dir.tokenKeys()::check);
+        Minter minter = dir.minter();
+        Files.writeString(dir.jwksFile(), inForce);
+        return isTrusted(minter);
     }
 
     /** A folder in the certificate's place stops the renewal once it has written the key. */
