@@ -3,6 +3,8 @@ import { drainControl, isCounted, isStopped } from "./drains.js";
 import { find } from "./page.js";
 import { type Column, count, fill, toned, verdict } from "./table.js";
 
+const DIRECTORY = { up: "up", unknown: "misses a server", down: "no answer" };
+
 function seated(part: Cell | Node, cluster: Cluster): string {
   const listeners = isCounted(part, cluster) ? part.listeners.toLocaleString("en") : "?";
   return part.seats === 0 ? "" : `${listeners} of ${part.seats.toLocaleString("en")}`;
@@ -17,7 +19,7 @@ function upOf(nodes: Node[]): HTMLElement {
 function cellColumns(cluster: Cluster): Column<Cell>[] {
   return [
     ["Cell", (cell) => cell.name],
-    ["Directory", ({ health }) => verdict(health === "up", health === "up" ? "up" : "no answer")],
+    ["Directory", ({ health }) => verdict(health === "up", DIRECTORY[health])],
     ["Nodes up", (cell) => upOf(cluster.nodes.filter((node) => node.cell === cell.name))],
     [
       "Canary",
@@ -73,7 +75,7 @@ function nodeColumns(cluster: Cluster): Column<Node>[] {
 
 export function showCluster(cluster: Cluster): void {
   const listeners = cluster.cells.reduce((sum, cell) => sum + cell.listeners, 0);
-  const silent = cluster.cells.filter((cell) => !isCounted(cell, cluster)).map((cell) => cell.name);
+  const silent = cluster.cells.filter((cell) => cell.health === "down").map((cell) => cell.name);
   find("#summary").textContent = [
     count(listeners, "listener") + (silent.length === 0 ? "" : `, not counting ${silent.join(", ")}`),
     count(cluster.rooms, "room"),

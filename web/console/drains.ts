@@ -12,10 +12,11 @@ export function isStopped(node: Node): boolean {
   return node.health === "down" && node.drain_by_ms !== 0 && node.drain_by_ms <= Date.now() && stopsWhenDrained(node);
 }
 
-/** Only its cell's directory knows a voice server's listeners and figures. */
+/** Only its cell's directory knows a voice server's listeners and figures, and only while it hears that server. */
 export function isCounted(part: Cell | Node, { cells }: Cluster): boolean {
   if (!("roles" in part)) return part.health === "up";
-  return !part.roles.includes("voice") || cells.some((cell) => cell.name === part.cell && cell.health === "up");
+  if (!part.roles.includes("voice")) return true;
+  return part.health !== "unknown" && cells.some((cell) => cell.name === part.cell && cell.health !== "down");
 }
 
 /** How far a drain has got, or nothing if there is none. */

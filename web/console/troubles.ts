@@ -38,8 +38,13 @@ function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[
     ),
     ...about(
       cells,
-      (cell) => cell.health !== "up" || silent_cells.includes(cell.name),
+      (cell) => cell.health === "down" || (cell.health === "up" && silent_cells.includes(cell.name)),
       (names) => `No answer from the directory of ${names}. Its listeners are not counted, and it may take no joins.`,
+    ),
+    ...about(
+      cells,
+      (cell) => cell.health === "unknown",
+      (names) => `The directory of ${names} does not hear all its servers, so its counts may be wrong.`,
     ),
     ...about(
       nodes,

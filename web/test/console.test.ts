@@ -188,6 +188,25 @@ test("the console shows the neighbours of a dead directory as up, and says what 
   await page.locator("#rooms tr", { hasText: room }).getByText("at least 1").waitFor();
 });
 
+test("the console keeps the figures of a server whose neighbour is out of its directory's reach", async (t) => {
+  const page = await logIn(t);
+  await onScreen(page, "#troubles", "Nothing is wrong");
+  const json = JSON.parse(await cluster.run("cluster", "status", "--json"));
+  const part = (name: string) => [...json.cells, ...json.nodes].find((each) => each.name === name);
+  part("cell-1").health = "unknown";
+  Object.assign(part("cell-1-1"), { health: "unknown", listeners: 0, drain_by_ms: 1 });
+  Object.assign(part("cell-1-2"), { listeners: 0, drain_by_ms: 1 });
+  part("cell-1-3").vitals.fed = false;
+  await page.route("**/v1/cluster", (route) => route.fulfill({ json }));
+
+  await onScreen(page, "#troubles", "Out of reach: cell-1-1.");
+  const troubles = await page.locator("#troubles").innerText();
+  assert.match(troubles, /No audio reaches cell-1-3/);
+  assert.match(troubles, /cell-1-1 is draining .* progress unknown/);
+  assert.match(troubles, /cell-1-2 is drained/);
+  assert.doesNotMatch(await page.locator("body").innerText(), /no answer|not counting/i);
+});
+
 test("the console says that a drain stops a node, and when it has", async (t) => {
   const page = await logIn(t);
   t.after(() => cluster.run("up"));
