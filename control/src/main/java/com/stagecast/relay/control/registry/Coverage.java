@@ -119,6 +119,20 @@ final class Coverage {
                         reported ? reports(bridge) && names(bridge, broker, forNs) : rolls.hears(bridge.name()));
     }
 
+    /** The same, but not on the word of a bridge that is to go, which names every voice server of its cell to its own lane. */
+    boolean reachesWithout(Node going, Node broker, Collection<Node> others) {
+        if (others.stream().anyMatch(this::reports)) {
+            return reaches(broker, others, 0);
+        }
+        return others.stream()
+                .filter(bridge -> bridge.lane() == broker.lane() && rolls.isNamedBy(broker.name(), bridge.name()))
+                .anyMatch(bridge -> !bridge.has(Role.VOICE) || !namesServers(going, broker));
+    }
+
+    private boolean namesServers(Node bridge, Node broker) {
+        return bridge.lane() == broker.lane() && rolls.isNamedBy(broker.name(), bridge.name());
+    }
+
     private boolean names(Node bridge, Node broker, long forNs) {
         View view = views.get(bridge.name());
         return view != null && view.names(broker, forNs);

@@ -41,12 +41,15 @@ final class Rolls {
     private final ConnectedSpeakers recorded;
     private final Map<String, Run> runs = new HashMap<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
+    private final Map<Naming, Long> namingsUntilNs = new HashMap<>();
     private final Map<Speaker, Sighting> sightings = new LinkedHashMap<>();
     private final Map<String, Map<Long, Stay>> holdersByBroker = new HashMap<>();
     private long tendAtNs;
 
     /** A broker's unbroken run of calls, in which it has named everybody by {@code completeAtNs}. */
     private record Run(long completeAtNs, long lastNs, WholeCalls whole) {}
+
+    private record Naming(String broker, String node) {}
 
     /** A room's holder at one broker. */
     private record Stay(long sinceNs, long untilNs) {}
@@ -90,6 +93,7 @@ final class Rolls {
             public void onNode(String name) {
                 if (catalog.node(name) != null) {
                     nodesUntilNs.put(name, after(nowNs, 1));
+                    namingsUntilNs.put(new Naming(from.node(), name), after(nowNs, 1));
                 }
             }
 
@@ -125,6 +129,11 @@ final class Rolls {
     /** Whether a bridge of its cell hears a node. */
     boolean hears(String node) {
         return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
+    }
+
+    /** The same, of a bridge that reaches this broker. */
+    boolean isNamedBy(String broker, String node) {
+        return env.nowNs() < namingsUntilNs.getOrDefault(new Naming(broker, node), Long.MIN_VALUE);
     }
 
     /** Whether a node of a cell may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
@@ -197,6 +206,7 @@ final class Rolls {
         holdersByBroker.values().forEach(stays -> stays.values().removeIf(stay -> stay.untilNs() < nowNs));
         holdersByBroker.values().removeIf(Map::isEmpty);
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
+        namingsUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         sightings.entrySet().removeIf(each -> each.getValue().untilNs() < nowNs && isOver(each));
         if (leading) {
             long wallMs = clock.nowMs();

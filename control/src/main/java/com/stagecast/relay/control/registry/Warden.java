@@ -125,7 +125,7 @@ final class Warden {
 
     /** Whether a bridge may be bringing its cell rooms that these others are not known to get, on either lane. */
     boolean isNeeded(Node bridge, List<Node> others) {
-        Predicate<Slot> arrives = slot -> isHeldBy(slot, broker -> coverage.reaches(broker, others, 0));
+        Predicate<Slot> arrives = slot -> isHeldBy(slot, broker -> coverage.reachesWithout(bridge, broker, others));
         return catalog.slots().stream()
                 .filter(slot -> isHeldBy(slot, broker -> coverage.mayReach(broker, List.of(bridge))))
                 .filter(arrives.negate())
