@@ -624,7 +624,7 @@ components:
               lane: { $ref: "#/components/schemas/Lane" }
               broker: { type: string, description: Empty while it is vacant. }
               epoch: { type: integer }
-              deposed: { type: string, description: "The last holder, while it may still be heard." }
+              deposed: { type: string, description: "The last holder, while it may still be heard. After a restore, `?` if that is not known." }
               rooms: { type: integer }
         nodes:
           type: array

@@ -16,6 +16,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -51,6 +52,8 @@ class RecoveryTest {
     private static final Node BRIDGE = node(4, Role.BRIDGE, "east", Lane.A);
     private static final List<Node> NODES = List.of(
             REGISTRY, EAST, BROKER, BRIDGE, node(5, Role.BROKER, "", Lane.B), node(6, Role.DIRECTORY, "west", Lane.A));
+    private static final List<Node> NEWER =
+            List.of(node(7, Role.BRIDGE, "north", Lane.A), node(8, Role.BRIDGE, "south", Lane.A));
 
     private final World world = new World(1);
     private final SigningKey clusterKey = SigningKey.generate(world.random());
@@ -189,10 +192,9 @@ class RecoveryTest {
     void passesNoFenceOfARestoreWithoutCellsThatAreNewerThanTheBackup(boolean diskIsLost) throws IOException {
         write(new Write.CreateRoom("final"));
         byte[] backup = snapshot();
-        List<Node> newer = List.of(node(7, Role.BRIDGE, "north", Lane.A), node(8, Role.BRIDGE, "south", Lane.A));
-        newer.forEach(this::enlist);
+        NEWER.forEach(this::enlist);
 
-        restore(backup, diskIsLost ? null : snapshot(), newer);
+        restore(backup, diskIsLost ? null : snapshot(), NEWER);
         reportUntilNoFenceIsLeft();
 
         assertThat(state.catalog().room("final").floor().pending()).isTrue();
@@ -214,6 +216,83 @@ class RecoveryTest {
                 .as("the voter that no record names")
                 .extracting(FormerVoters::voters)
                 .contains(List.of("node-7"));
+    }
+
+    /** Each case is run twice, since the records must go on knowing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForNoRemovedCellThatTheFileStillLists(boolean backupKnows) throws IOException {
+        write(new Write.CreateRoom("final"));
+        byte[] early = snapshot();
+        for (Node bridge : NEWER) {
+            enlist(bridge);
+            apply(new Write.RemoveCell(bridge.cell()));
+            retireFormerVoters();
+        }
+        byte[] backup = backupKnows ? snapshot() : early;
+
+        for (int round = 0; round < 2; round++) {
+            restore(backup, backupKnows ? null : snapshot(), NEWER);
+            reportUntilNoFenceIsLeft();
+
+            assertThat(state.fences().all()).isEmpty();
+        }
+    }
+
+    @Test
+    void waitsForACellThatWasRemovedAndAddedAgain() throws IOException {
+        Node bridge = NEWER.getFirst();
+        apply(new Write.PutNode(bridge));
+        apply(new Write.RemoveCell(bridge.cell()));
+        byte[] backup = snapshot();
+        enlist(bridge);
+
+        restore(backup, snapshot(), List.of(bridge));
+
+        assertThat(state.formerVoters()).extracting(FormerVoters::voters).contains(List.of("node-4", "node-7"));
+    }
+
+    @Test
+    @KnownIssue("cells that never ran")
+    void waitsForNoCellThatIsOnlyPlanned() throws IOException {
+        write(new Write.CreateRoom("final"));
+
+        restore(snapshot(), null, NEWER);
+        reportUntilNoFenceIsLeft();
+
+        assertThat(state.fences().all()).as("cells that never ran").isEmpty();
+    }
+
+    @Test
+    void takesNoWordOfABrokerThatHasLostItsSlotSinceTheBackup() throws IOException {
+        restoreAfterTheSlotHasMoved(false);
+        assertThat(slotOfLaneA().deposed()).isNotEmpty();
+
+        reportUntilNoFenceIsLeft();
+        assertThat(state.fences().all()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue("the holder that no record names")
+    void takesNoneThoughTheRecordsOfThatAreLost() throws IOException {
+        restoreAfterTheSlotHasMoved(true);
+
+        assertThat(slotOfLaneA().deposed())
+                .as("the holder that no record names")
+                .isNotEmpty();
+    }
+
+    @Test
+    void fencesASlotThatWasVacantInTheBackup() throws IOException {
+        vacate();
+        byte[] backup = snapshot();
+        fill(BROKER);
+
+        restore(backup, snapshot(), List.of());
+        assertThat(slotOfLaneA().deposed()).isNotEmpty();
+
+        reportUntilNoFenceIsLeft();
+        assertThat(slotOfLaneA().deposed()).isEmpty();
     }
 
     @Test
@@ -252,6 +331,49 @@ class RecoveryTest {
         byte[] backup = snapshot();
         enlist(other);
         restore(backup, diskIsLost ? null : snapshot(), List.of(other));
+    }
+
+    /** The backup's holder confirms whatever it is asked. The lone voter and the later holder are not heard. */
+    private void restoreAfterTheSlotHasMoved(boolean diskIsLost) throws IOException {
+        Node spare =
+                new Node("spare", List.of(Role.BROKER), "", Lane.A, true, "", "spare", Address.ipv4(9, 7000), 0, 0);
+        apply(new Write.PutNode(spare));
+        vacate();
+        fill(BROKER);
+        byte[] backup = snapshot();
+        vacate();
+        fill(spare);
+        restore(backup, diskIsLost ? null : snapshot(), List.of(spare));
+        run(context(BROKER)).on(Topic.FENCE, (link, in) -> {
+            if (FenceMessage.read(in) instanceof FenceMessage.Query query) {
+                link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
+            }
+        });
+        world.runFor(5 * SECOND);
+    }
+
+    private Slot slotOfLaneA() {
+        return state.catalog().slots().stream()
+                .filter(slot -> slot.lane() == Lane.A)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void vacate() {
+        state.apply(Command.toLogEntry(
+                List.of(new Command.Depose(slotOfLaneA().id(), slotOfLaneA().epoch()))));
+        state.apply(Command.toLogEntry(List.of(new Command.Pass(slotOfLaneA().epoch()))));
+    }
+
+    private void fill(Node broker) {
+        state.apply(Command.toLogEntry(
+                List.of(new Command.Fill(slotOfLaneA().id(), slotOfLaneA().epoch(), broker.name()))));
+    }
+
+    private void retireFormerVoters() {
+        state.apply(Command.toLogEntry(state.formerVoters().stream()
+                .<Command>map(former -> new Command.Retire(former.lane(), former.until()))
+                .toList()));
     }
 
     /** In the order of a real restore, with a cluster file that lists these nodes too. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** What each write does to nodes and cells, and with them to the lanes' voters. */
@@ -29,6 +30,9 @@ final class ClusterRules {
     private final SlotRules slots;
     private final RoomRules rooms;
     private final List<FormerVoters> formerVoters;
+
+    /** Removed, and not added again. The cluster file may go on listing them. */
+    private final Set<String> removedCells = new TreeSet<>();
 
     ClusterRules(Catalog catalog, CatalogFeed feed, SlotRules slots, RoomRules rooms, List<FormerVoters> formerVoters) {
         this.catalog = catalog;
@@ -71,6 +75,7 @@ final class ClusterRules {
         if (old == null && catalog.cells().size() >= MAX_CELLS) {
             throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_CELLS + " cells already");
         }
+        removedCells.remove(name);
         feed.publish(old == null ? new Cell(name, weight, 0, "", "") : old.with(weight, old.drainByMs()));
     }
 
@@ -102,6 +107,20 @@ final class ClusterRules {
         publishVoters(new Cell(name, 0, cell.drainByMs(), "", ""));
         nodes.forEach(node -> removeNode(node.name(), false));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.CELL, name));
+        removedCells.add(name);
+    }
+
+    List<String> removedCells() {
+        return List.copyOf(removedCells);
+    }
+
+    void noteRemoved(List<String> cells) {
+        cells.stream().filter(cell -> catalog.cell(cell) == null).forEach(removedCells::add);
+    }
+
+    void restoreRemoved(List<String> cells) {
+        removedCells.clear();
+        removedCells.addAll(cells);
     }
 
     /** A deadline of 0 ends the drain. */
@@ -161,14 +180,14 @@ final class ClusterRules {
         }
     }
 
-    /** The same for the voters that each lane would have if every cell of these bridges had its vote. */
+    /** The same for the voters that each lane would have if every cell of these bridges had its vote, but for removed ones. */
     void awaitBridges(List<Node> bridges) {
         for (Lane lane : Lane.values()) {
             Map<String, String> byCell = new TreeMap<>();
             for (Node bridge : bridges) {
                 Cell cell = catalog.cell(bridge.cell());
                 String voter = cell == null ? "" : cell.voter(lane);
-                if (bridge.lane() == lane) {
+                if (bridge.lane() == lane && !removedCells.contains(bridge.cell())) {
                     byCell.putIfAbsent(bridge.cell(), voter.isEmpty() ? bridge.name() : voter);
                 }
             }

@@ -120,6 +120,12 @@ public sealed interface Command {
     /** The bridges of the cluster file again. One whose cell has no voter in its lane may have got the vote in records that are lost. */
     record AwaitBridges(List<Node> bridges) implements Command {}
 
+    /** The records that a restore replaced had seen these cells removed. */
+    record NoteRemoved(List<String> cells) implements Command {}
+
+    /** The last holder of a slot in the records that a restore replaced. */
+    record CompareHolder(int slot, String broker) implements Command {}
+
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
     record Sealed(Call call, long seal) implements Command {}
 
@@ -188,6 +194,9 @@ public sealed interface Command {
             case AwaitVoters(Lane lane, List<String> voters) ->
                 out.u8(45).choice(lane).list(voters, Writer::text);
             case AwaitBridges(List<Node> bridges) -> out.u8(46).list(bridges, Entry::write);
+            case NoteRemoved(List<String> cells) -> out.u8(47).list(cells, Writer::text);
+            case CompareHolder(int slot, String broker) ->
+                out.u8(48).varint(slot).text(broker);
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);
                 out.u64(seal);
@@ -227,6 +236,8 @@ public sealed interface Command {
             case 44 -> new Sealed(readInnerCall(in), in.u64());
             case 45 -> new AwaitVoters(in.choice(Lane.values()), in.list(Reader::text));
             case 46 -> new AwaitBridges(in.list(each -> WriteFormat.entry(each, Node.class)));
+            case 47 -> new NoteRemoved(in.list(Reader::text));
+            case 48 -> new CompareHolder(in.count(), in.text());
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));

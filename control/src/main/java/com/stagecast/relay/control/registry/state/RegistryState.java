@@ -215,7 +215,11 @@ public final class RegistryState implements ReplicatedState {
                     .electoratesAmong(lane, names)
                     .forEach(voters -> commands.add(new Command.AwaitVoters(lane, voters)));
         }
+        commands.add(new Command.NoteRemoved(before.cluster.removedCells()));
         commands.add(new Command.AwaitBridges(bridges));
+        former.slots().stream()
+                .filter(slot -> !slot.lastHolder().isEmpty())
+                .forEach(slot -> commands.add(new Command.CompareHolder(slot.id(), slot.lastHolder())));
         return List.of(Command.toLogEntry(commands));
     }
 
@@ -266,7 +270,8 @@ public final class RegistryState implements ReplicatedState {
                 bookmarks.snapshot(),
                 fences.snapshotOfNotices(),
                 Snapshot.ofList(rooms.strays.written(), Writer::bytes),
-                foundedCells.snapshot()));
+                foundedCells.snapshot(),
+                Snapshot.ofList(cluster.removedCells(), Writer::text)));
     }
 
     @Override
@@ -290,6 +295,7 @@ public final class RegistryState implements ReplicatedState {
             fences.restoreNotices(in);
             rooms.strays.restore(in.remaining() > 0 ? in.list(Reader::bytes) : List.of());
             foundedCells.restore(in);
+            cluster.restoreRemoved(in.remaining() > 0 ? in.list(Reader::text) : List.of());
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
         }
@@ -345,6 +351,8 @@ public final class RegistryState implements ReplicatedState {
             case Command.KeepVoters(List<String> bridges) -> cluster.keepVoters(Set.copyOf(bridges));
             case Command.AwaitVoters(Lane lane, List<String> voters) -> cluster.awaitVoters(lane, voters);
             case Command.AwaitBridges(List<Node> bridges) -> cluster.awaitBridges(bridges);
+            case Command.NoteRemoved(List<String> cells) -> cluster.noteRemoved(cells);
+            case Command.CompareHolder(int slot, String broker) -> slots.compareHolder(slot, broker);
             case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event, 1);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 webhooks.delivered(webhook, event, nextEvents);

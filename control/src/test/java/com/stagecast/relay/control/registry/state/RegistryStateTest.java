@@ -419,12 +419,13 @@ class RegistryStateTest {
         state.apply(entry);
 
         assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
-        // The lists that have been appended since are empty here, but for the last: the cells that were removed.
-        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 12);
-        byte[] removedCell = new Writer().u8(1).text("south").bool(false).toBytes();
+        // The lists that have been appended since are empty here, but for the last two: the cells that were removed.
+        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 13);
+        byte[] removedCell =
+                new Writer().u8(1).text("south").bool(false).u8(1).text("south").toBytes();
         assertThat(bytesOf(state.snapshot()))
                 .isEqualTo(new Writer()
-                        .raw(Arrays.copyOf(grown, grown.length - 1))
+                        .raw(Arrays.copyOf(grown, grown.length - 2))
                         .raw(removedCell)
                         .toBytes());
         assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
