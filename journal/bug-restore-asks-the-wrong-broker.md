@@ -12,5 +12,8 @@ No broker can confirm for it, so the barrier needs the voters, and waits out the
 **Cost.** After such a restore, floors wait for one broker lease, and for a lone bridge until it is heard or taken out of the cluster file. One more kind of command in the log.
 
 **Still open.** If the records of the move are lost, the barrier asks the wrong broker.
+Tried: take every holder as unknown when no records are replaced, as after lost disks and in every recovery. On real processes that closed the case.
+But a recovery of a small cell that had also lost one voice machine then gave no floor, where it does now. That takes fewer faults than the bug, so it was left out.
+Left to try: the same for a restore alone, for which the log must tell the state which of the two it is.
 
 **Tests.** `RecoveryTest.takesNoWordOfABrokerThatHasLostItsSlotSinceTheBackup`, `fencesASlotThatWasVacantInTheBackup`, and `takesNoneThoughTheRecordsOfThatAreLost`, which is expected to fail.
