@@ -107,6 +107,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A directory took assignments that its heap could not hold](bug-assignments-not-weighed.md)
 - ["Leave the floor" put somebody on air](bug-back-button-opens-microphone.md)
 - [The manual promised a backup for an application that is only silent](bug-backup-and-a-silent-application.md)
+- [A backup of a registry that was put back from an image replaced the good one](bug-backup-of-an-image.md)
 - [A backup of a registry that had lost its records replaced the good one](bug-backup-of-nothing.md)
 - [A backup to a pipe replaced the pipe](bug-backup-replaces-pipe.md)
 - [A bad cell kept moving the registry's lead](bug-bad-cell-moves-the-leader.md)
@@ -119,12 +120,15 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A browser speaker stayed on a node that reached no broker](bug-browser-speaker-never-moves.md)
 - [A browser speaker was handed a pass that was already old](bug-browser-speakers-old-pass.md)
 - [A browser on WebSocket stayed, silent, in a cell without a feed](bug-browser-stays-in-unfed-cell.md)
+- [Browser tests could fail when a server was busy for a moment](bug-browser-tests-and-busy-servers.md)
 - [A group whose disk had been full never elected a leader again](bug-candidate-on-a-full-disk.md)
+- [A browser caster that loses UDP leaves its room silent for about 10 s](bug-caster-without-udp-waits.md)
 - [Removing a cell while a bridge elsewhere was down froze every floor](bug-cell-removal-freezes-the-floor.md)
 - [A group has no leader if only a leaving member has the change of members](bug-change-only-at-a-leaver.md)
 - [Clients went on trusting a revoked node](bug-clients-trust-a-revoked-node.md)
 - [A wrong clock put two joins in the wrong order](bug-clocks-order-joins-wrongly.md)
 - [Reading a cluster of 10,000 nodes held a member for seconds](bug-cluster-read-stalls-registry.md)
+- [One server out of its directory's reach blanked its whole cell in the console](bug-console-blind-to-a-cell.md)
 - [The console's dialogs could act on, or speak of, another room](bug-console-ends-the-wrong-room.md)
 - [Five wrong or missing statements in the console](bug-console-says-what-is-not-so.md)
 - [Requests that are costly to parse held up audio, and kept newcomers out](bug-costly-requests-stall-audio.md)
@@ -132,6 +136,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A log whose end was corrupt or missing passed for whole](bug-cut-log-passes-for-whole.md)
 - [The listeners of a host that was cut from its cell were missing, and no cell was named silent](bug-cut-off-host-taken-for-dead.md)
 - [Listeners of a server that was cut from its directory lost their assignments](bug-cut-off-server-loses-assignments.md)
+- [A cell whose servers and bridges had all died kept its listeners and its speaker](bug-dead-server-stays-on-air.md)
 - [The demo ended void on two cores](bug-demo-void-on-two-cores.md)
 - [A directory's replaced leader went on answering lists](bug-deposed-directory-answers.md)
 - [The diagnosis gave causes that it could not know](bug-diagnosis-guesses.md)
@@ -175,14 +180,17 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Key files were renamed with no sync of their folder](bug-key-files-not-synced.md)
 - [`keys issue` on a host overwrote its nodes' identities](bug-keys-issue-on-a-host.md)
 - [`remove-node` took the last member of a cell's directory](bug-last-directory-member-removed.md)
+- [`remove-node` took the only bridge of a cell that had a broker](bug-last-fed-bridge-removed.md)
 - [A broker that came during a pending grant did not carry the holder](bug-late-broker-carries-no-holder.md)
 - [A process that has stood still plays some frames late (narrowed)](bug-late-frames-after-a-pause.md)
 - [A late hello ended a listener's standby without a word](bug-late-hello-ends-the-standby.md)
 - [A restored member that came back late overwrote all that was acknowledged since](bug-late-restore-overwrites.md)
 - [A first frame took over a second in six cells](bug-late-server-delays-joins.md)
+- [A speaker whose frames were all too late kept its backup off the air](bug-late-speaker-keeps-backup-out.md)
 - [One late speaker made a far cell take its brokers for dead](bug-late-speaker-unfeeds-other-rooms.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](bug-leader-and-broker-lost-in-a-hand-off.md)
 - [A new leader led for ever, and took no write](bug-leader-never-ready.md)
+- [Lists and counts lacked listeners who were moving between cells](bug-list-lacks-movers.md)
 - [`listen --out -` behind a slow reader dropped its last 20 s](bug-listen-drops-its-tail.md)
 - [`listen --out -` left its player behind after a stall](bug-listen-leaves-its-player-behind.md)
 - [A caster whom everybody heard was reported lost](bug-live-speaker-reported-lost.md)
@@ -207,9 +215,11 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [The eighth `keys rotate-token` wrote a key set that no node starts with](bug-ninth-token-key.md)
 - [A WebSocket listener behind a proxy had no standby](bug-no-standby-behind-a-proxy.md)
 - [OBS could not end its WHIP session](bug-obs-cannot-hang-up.md)
+- [A removed cell's directory member came back with its disk, and led a second directory](bug-old-directory-member-forks.md)
 - [A far phone that had not reached its standby lost over 500 ms](bug-old-hello-dates-a-standby.md)
 - [An older `jwks.json` brought a retired token key back](bug-old-key-set-trusted-again.md)
 - [A replaced speaker came back, took the air and ended its successor](bug-old-speaker-ends-the-new.md)
+- [A speaker on WebSocket was told that it was on air while its uplink stalled](bug-on-air-while-uplink-stalls.md)
 - [A browser speaker that had lost UDP was told that it was on air](bug-on-air-without-udp.md)
 - [One wrong wall clock undid removals and cut drains short](bug-one-clock-dates-all.md)
 - [`init` put a small cell's assignments on one disk](bug-one-disk-holds-a-directory.md)
@@ -227,6 +237,8 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [After an outage the room page went on air again unasked](bug-page-goes-live-after-outage.md)
 - [The room page showed a speaker whose tab had crashed, and Listen waited for a prompt](bug-page-hides-lost-speaker.md)
 - [The room page said "You are not on air" while the room heard the microphone](bug-page-hides-open-microphone.md)
+- [The room page stayed on air when the floor left and came back unseen](bug-page-misses-a-lost-floor.md)
+- [The room page could wait for ever with an open microphone](bug-page-waits-with-open-microphone.md)
 - [The tools took a damaged or half-filled disk for a whole one](bug-partial-disks-pass-for-whole.md)
 - [A pause of a listener's thread was taken for a sleep, and cost frames](bug-pause-taken-for-sleep.md)
 - [A paused RTP twin put the backup on air, and played its old audio](bug-paused-twin-airs-the-backup.md)
@@ -250,15 +262,19 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [On two hosts, the recovery's runbook took every room off the air for good](bug-recovery-keeps-dead-voters.md)
 - [A refused write was applied when repeated under its key](bug-refusal-forgotten.md)
 - [A join that was refused or given up ended the participant's working session](bug-refused-join-ends-a-session.md)
+- [A refused join ended a phone that had been offline for over 70 s](bug-refused-join-ends-returning-phone.md)
+- [A mistyped `aud` on the cluster's own key locked the commands out](bug-refused-key-set-locks-commands-out.md)
 - [Voice servers waited for frames that both brokers had refused](bug-refused-start-of-a-turn.md)
 - [The registry deposed both of a room's healthy brokers](bug-registry-deposes-both-lanes.md)
 - [A removed listener heard again after its cell had been deaf](bug-removal-forgotten-while-deaf.md)
 - [A refused `remove-cell` had removed half of the cell](bug-remove-cell-half-applied.md)
 - [`remove-node` took the last broker that worked](bug-remove-node-silences-all.md)
+- [Removed cells that the cluster file still listed stopped every floor after a restore or a recovery](bug-removed-cells-freeze-floors.md)
 - [A removal got 200 while a cell that could not be heard played on](bug-removed-listener-hears-on.md)
 - [A removed node is trusted until it is revoked](bug-removed-node-still-trusted.md)
 - [A removed WHEP player heard on from its standby](bug-removed-player-hears-its-standby.md)
 - [A replaced WHEP player heard on after its participant's removal](bug-removed-player-lingers.md)
+- [A restore that opened an ended room again let its removed participants in](bug-reopened-room-forgets-removals.md)
 - [A repeated webhook post could hold more events, under a new id](bug-repeated-post-changes.md)
 - [Repeats of one RTP registration ended another](bug-repeats-evict-the-backup.md)
 - [A directory that had been replaced, and still ran, took joins and answered for its cell](bug-replaced-directory-returns.md)
@@ -269,9 +285,13 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A broker or bridge that restarted with the registry down left its lane silent](bug-restart-without-the-registry.md)
 - [A cell that came back counted the listeners that it had when it died](bug-restarted-cell-counts-ghosts.md)
 - [A restore that was run as root left a member that could not start](bug-restore-as-root.md)
+- [After a restore, the barrier took the word of a broker that had lost its slot](bug-restore-asks-the-wrong-broker.md)
+- [A restore brought back a drain that had been called off, and the voice server exited](bug-restore-brings-back-a-drain.md)
 - [A restore gave votes back to cells that had been removed, and silenced every room](bug-restore-brings-back-voters.md)
+- [After a restore from before a cell was added, two speakers had the floor](bug-restore-forgets-newer-voters.md)
 - [A restore let removed participants back in, and took any one cell's word for others](bug-restore-forgets-removals.md)
 - [A restore in the operator's own folder reported success](bug-restore-in-the-operators-folder.md)
+- [After a founding on a fast clock, a restore gave event ids out twice](bug-restore-reuses-event-ids.md)
 - [After a restore, voice servers whose bridges were newer than the backup stayed deaf](bug-restore-strands-voice-servers.md)
 - [Running nodes never found a registry that was restored on other hosts](bug-restored-registry-not-found.md)
 - [`keys retire-tokens` dropped the backend's own key](bug-retire-tokens-drops-backends-key.md)
@@ -279,6 +299,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A role's thread ended while its process lived](bug-role-dies-and-process-lives.md)
 - [Drains went unanswered or were refused for empty rooms, and the overview missed small rooms](bug-rooms-counted-one-by-one.md)
 - [A roster lacked a phone that came back after its owner had used another device](bug-roster-lacks-returning-phone.md)
+- [The cluster's own token key lost its audience](bug-rotate-token-drops-audience.md)
 - [A backup RTP encoder displaced a healthy one](bug-rtp-backup-displaces-the-caster.md)
 - [An RTP registration did not outlive its node](bug-rtp-registration-lost-in-a-restart.md)
 - [A repeated RTP registration left its first `Location` dead](bug-rtp-repeat-kills-location.md)
@@ -287,6 +308,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Closing two clients from each other's events hung the app](bug-sdk-close-deadlock.md)
 - [With its URL's doors down, a short dropout stranded an SDK client](bug-sdk-stuck-on-dead-door.md)
 - [A second grant beside a broker's fault silenced the room](bug-second-grant-leaves-silence.md)
+- [Voice servers and bridges did not hand a removal back after a restore](bug-servers-hand-no-removal-back.md)
 - [`set-members` reported success for a new address, and changed nothing](bug-set-members-ignores-address.md)
 - [A full network behind a short queue gives gaps over 500 ms (open)](bug-shallow-queue.md)
 - [A server went on shedding for 12 s after a queue had gone](bug-sheds-after-the-queue-has-gone.md)
@@ -304,6 +326,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`speak --live` sent a backlog as fresh](bug-speak-live-falls-behind.md)
 - [A speaker knew only the doors of its URL](bug-speaker-learns-no-doors.md)
 - [A speaker stayed with deposed brokers](bug-speaker-stays-with-deposed-brokers.md)
+- [A server that was cut from its directory was judged by its last heartbeat](bug-stale-heartbeat-believed.md)
 - [`keys issue` kept a TLS certificate for a node's old address](bug-stale-tls-certificate.md)
 - [A stalled WebSocket was not told its end, or its receipt](bug-stalled-socket-loses-its-end.md)
 - [In a cell that was being left, listeners redialled a standby without a pause](bug-standby-redial-storm.md)
@@ -314,6 +337,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [An ordinary stop logged a bug](bug-stop-logs-a-bug.md)
 - [`stop-waiting` on a disk that was put back from an image loses writes (open)](bug-stop-waiting-on-an-image.md)
 - [A lease woke from a suspend as young as it had fallen asleep](bug-suspend-stops-the-clock.md)
+- [Twelve takeovers in one silence can leave a stock player deaf](bug-takeovers-in-a-silence.md)
 - [Each takeover added the other source's sequence to the count](bug-takeovers-overflow.md)
 - [A test could wait for ever, and the build with it](bug-test-waits-for-ever.md)
 - [A token's distant dates overflowed](bug-token-dates-overflow.md)
@@ -327,6 +351,8 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [One participant heard in two cells, and was counted twice](bug-two-devices-in-two-cells.md)
 - [Two members of three wait for the third](bug-two-of-three-wait.md)
 - [Two tests of joins passed by their seeds' luck](bug-two-tests-of-luck.md)
+- [While a cell's directory was down, its last fed bridge could be removed](bug-unfed-bridge-counts.md)
+- [A neighbour without a feed kept browsers out of a healthy server](bug-unfed-neighbour-locks-browsers-out.md)
 - [Unfinished requests with no token filled a node's memory](bug-unfinished-requests-fill-memory.md)
 - [The unit allowed fewer descriptors than the node allows connections](bug-unit-has-too-few-descriptors.md)
 - [The SDK said that a room had ended when it was merely unknown](bug-unknown-room-said-to-have-ended.md)
@@ -334,6 +360,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Two `up` at once left nodes that `down` could not find](bug-up-twice-orphans-nodes.md)
 - [RTP twins that had waited for the floor played packets twice](bug-waiting-twins-count-apart.md)
 - [One odd answer stopped a webhook for good](bug-webhook-stops-for-good.md)
+- [A webhook is posted only to the first address of its name](bug-webhook-tries-one-address.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](bug-webrtc-without-standby.md)
 - [After a takeover, a WHEP session could not be deleted](bug-whep-delete-after-takeover.md)
 - [A repeated DTLS flight stopped ffmpeg's audio](bug-whip-repeat-stops-ffmpeg.md)

@@ -193,6 +193,7 @@ test("the console keeps the figures of a server whose neighbour is out of its di
   await onScreen(page, "#troubles", "Nothing is wrong");
   const json = JSON.parse(await cluster.run("cluster", "status", "--json"));
   const part = (name: string) => [...json.cells, ...json.nodes].find((each) => each.name === name);
+  for (const each of [...json.cells, ...json.nodes]) each.health = "up";
   part("cell-1").health = "unknown";
   Object.assign(part("cell-1-1"), { health: "unknown", listeners: 0, drain_by_ms: 1 });
   Object.assign(part("cell-1-2"), { listeners: 0, drain_by_ms: 1 });
@@ -204,7 +205,8 @@ test("the console keeps the figures of a server whose neighbour is out of its di
   assert.match(troubles, /No audio reaches cell-1-3/);
   assert.match(troubles, /cell-1-1 is draining .* progress unknown/);
   assert.match(troubles, /cell-1-2 is drained/);
-  assert.doesNotMatch(await page.locator("body").innerText(), /no answer|not counting/i);
+  const blamesADirectory = async () => /no answer|not counting/i.test(await page.locator("body").innerText());
+  await eventually("no word of a silent directory", async () => !(await blamesADirectory()));
 });
 
 test("the console says that a drain stops a node, and when it has", async (t) => {
