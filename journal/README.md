@@ -229,6 +229,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Two encoders with one SSRC took the air from each other (open)](bug-one-ssrc-takes-turns.md)
 - [An encoder was taken for the slower twin of another](bug-one-ssrc-two-encoders.md)
 - [One ticket held a seat on every server, and a standby played to somebody who was not listed](bug-one-ticket-many-seats.md)
+- [A bridge that sends to its broker, and gets nothing from it, counts as fed (open)](bug-one-way-cut-bridge-counts.md)
 - [An overloaded broker dropped the largest room's audio with the small rooms'](bug-overloaded-broker-drops-the-final.md)
 - [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](bug-paced-reader-loses-seat.md)
 - [A speaker's token with base64 padding got no answer, and leaked a socket](bug-padded-token-leaks-sockets.md)
@@ -352,6 +353,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [Two members of three wait for the third](bug-two-of-three-wait.md)
 - [Two tests of joins passed by their seeds' luck](bug-two-tests-of-luck.md)
 - [While a cell's directory was down, its last fed bridge could be removed](bug-unfed-bridge-counts.md)
+- [While a cell's directory was down, the only broker that fed it could be removed](bug-unfed-lane-passes-for-a-broker.md)
 - [A neighbour without a feed kept browsers out of a healthy server](bug-unfed-neighbour-locks-browsers-out.md)
 - [Unfinished requests with no token filled a node's memory](bug-unfinished-requests-fill-memory.md)
 - [The unit allowed fewer descriptors than the node allows connections](bug-unit-has-too-few-descriptors.md)

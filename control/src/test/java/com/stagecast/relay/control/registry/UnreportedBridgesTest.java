@@ -11,13 +11,17 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,15 +43,30 @@ class UnreportedBridgesTest {
     /** It names the others because they are voice servers. */
     @Test
     void keepsABridgeThatAloneVouchesForTheOthers() {
-        assertThat(removeBridgeA(List.of())).asString().contains("CONFLICT", "last bridge");
+        assertThat(remove(BRIDGE_A, List.of())).asString().contains("CONFLICT", "last bridge");
     }
 
     @Test
     void removesItIfTheOtherLanesBrokerNamesItsBridge() {
-        assertThat(removeBridgeA(List.of(SERVER_A, SERVER_B))).isInstanceOf(Answer.Ok.class);
+        assertThat(remove(BRIDGE_A, List.of(SERVER_A, SERVER_B))).isInstanceOf(Answer.Ok.class);
     }
 
-    private Answer<?> removeBridgeA(List<Node> namedByBrokerB) {
+    /** Lane A's bridges name lane B's, which is a voice server too. */
+    @Test
+    @KnownIssue("the only broker that feeds the cell")
+    void keepsABrokerThatAloneVouchesForTheOtherLane() {
+        assertThat(remove(BROKER_A, List.of()))
+                .asString()
+                .as("the only broker that feeds the cell")
+                .contains("CONFLICT", "other lane");
+    }
+
+    @Test
+    void removesThatBrokerIfTheOtherNamesItsOwnBridge() {
+        assertThat(remove(BROKER_A, List.of(SERVER_A, SERVER_B))).isInstanceOf(Answer.Ok.class);
+    }
+
+    private Answer<?> remove(Node going, List<Node> namedByBrokerB) {
         NodeContext member = context(MEMBER);
         Registry registry = new Registry(member, state -> new SoloLog(member.env(), state));
         ((SimProcess) member.env()).run(registry);
@@ -55,8 +74,13 @@ class UnreportedBridgesTest {
         keepCalling(broker(BROKER_B), namedByBrokerB);
         world.runFor(5 * SECOND);
 
+        assertThat(call(member, registry, new Write.CreateRoom("final"))).isInstanceOf(Answer.Ok.class);
+        return call(member, registry, new Write.RemoveNode(going.name()));
+    }
+
+    private Answer<?> call(NodeContext member, Registry registry, Write<?> write) {
         List<Answer<?>> answers = new ArrayList<>();
-        member.env().post(() -> registry.call("", new Write.RemoveNode(BRIDGE_A.name()), answers::add));
+        member.env().post(() -> registry.call("", write, answers::add));
         world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
         return answers.getFirst();
     }
@@ -72,7 +96,13 @@ class UnreportedBridgesTest {
 
     private Mesh broker(Node node) {
         NodeContext context = context(node);
-        return ((SimProcess) context.env()).run(new Mesh(context, Role.BROKER));
+        Mesh mesh = new Mesh(context, Role.BROKER);
+        mesh.on(Topic.FENCE, (link, message) -> {
+            if (FenceMessage.read(message) instanceof FenceMessage.Query query) {
+                link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
+            }
+        });
+        return ((SimProcess) context.env()).run(mesh);
     }
 
     private NodeContext context(Node node) {

@@ -18,6 +18,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -350,6 +351,22 @@ class DrainRefusalTest {
 
         assertRefused(new Write.RemoveNode(fed.name()), "last bridge", fans);
         show.cluster.ok(new Write.RemoveNode(unfed.name()));
+    }
+
+    @Test
+    @KnownIssue("the only bridge that is fed")
+    void keepsItInASilentCellWhoseOtherBridgeSendsButHearsNothing() {
+        List<Fan> fans = show.seat(5, ONE);
+        List<Node> bridges = show.nodes(Role.BRIDGE, ONE);
+        show.cluster.fleet().impose(bridges.getLast(), new Conditions(0, 0, 0, true, false, false, Set.of(), 0, 0));
+        silence(ONE);
+        show.runFor(6 * SECOND);
+        assertThat(fans).allMatch(Fan::hears);
+
+        assertThat(show.cluster.call(new Write.RemoveNode(bridges.getFirst().name())))
+                .asString()
+                .as("the only bridge that is fed")
+                .contains("CONFLICT", "last bridge");
     }
 
     @Test
