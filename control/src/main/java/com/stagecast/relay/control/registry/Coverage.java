@@ -91,6 +91,13 @@ final class Coverage {
         return cells().allMatch(bridges -> !mayReach(other, bridges) || reaches(broker, bridges, forNs));
     }
 
+    /** Whether, of those cells, each that does not report is in this broker's own roll call, and not only in another's. */
+    boolean namesSilentCells(Node broker, Node other) {
+        return cells().filter(
+                        bridges -> mayReach(other, bridges) && bridges.stream().noneMatch(this::reports))
+                .allMatch(bridges -> bridges.stream().anyMatch(bridge -> isInRollOf(broker, bridge)));
+    }
+
     /** Whether any cell of which something is heard may be getting its audio. */
     boolean mayReachAnyCell(Node broker) {
         return cells().anyMatch(bridges -> mayReach(broker, bridges));
@@ -125,11 +132,11 @@ final class Coverage {
             return reaches(broker, others, 0);
         }
         return others.stream()
-                .filter(bridge -> bridge.lane() == broker.lane() && rolls.isNamedBy(broker.name(), bridge.name()))
-                .anyMatch(bridge -> !bridge.has(Role.VOICE) || !namesServers(going, broker));
+                .filter(bridge -> isInRollOf(broker, bridge))
+                .anyMatch(bridge -> !bridge.has(Role.VOICE) || !isInRollOf(broker, going));
     }
 
-    private boolean namesServers(Node bridge, Node broker) {
+    private boolean isInRollOf(Node broker, Node bridge) {
         return bridge.lane() == broker.lane() && rolls.isNamedBy(broker.name(), bridge.name());
     }
 

@@ -108,19 +108,24 @@ final class Warden {
 
     /** A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours. */
     private boolean isNeeded(Slot slot, Node holder) {
-        return isNeeded(slot, holder, List.of());
+        return isNeededUnless(slot, holder, twin -> standsIn(twin, holder));
     }
 
-    /** The same, if these nodes were gone too. */
-    boolean isNeeded(Slot slot, Node holder, List<Node> without) {
+    /** The same, for a removal of these nodes. That may leave no successor, so the holder may not vouch for the other lane. */
+    boolean isNeeded(Slot slot, Node holder, List<Node> going) {
+        return isNeededUnless(
+                slot,
+                holder,
+                twin -> standsIn(twin, holder)
+                        && isHeldBy(
+                                twin, broker -> !going.contains(broker) && coverage.namesSilentCells(broker, holder)));
+    }
+
+    private boolean isNeededUnless(Slot slot, Node holder, Predicate<Slot> standsIn) {
         boolean carriesNothing = brokers.isAnswering(holder.name())
                 ? brokers.steadyNs(holder.name()) >= STEADY_NS && !coverage.mayReachAnyCell(holder)
                 : coverage.isOutvoted(holder);
-        return !carriesNothing
-                && !placement.twins(slot).stream()
-                        .allMatch(twin -> standsIn(twin, holder)
-                                && without.stream()
-                                        .noneMatch(node -> node.name().equals(twin.broker())));
+        return !carriesNothing && !placement.twins(slot).stream().allMatch(standsIn);
     }
 
     /** Whether a bridge may be bringing its cell rooms that these others are not known to get, on either lane. */

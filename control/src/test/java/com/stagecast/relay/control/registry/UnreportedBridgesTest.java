@@ -21,7 +21,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,7 +52,6 @@ class UnreportedBridgesTest {
 
     /** Lane A's bridges name lane B's, which is a voice server too. */
     @Test
-    @KnownIssue("the only broker that feeds the cell")
     void keepsABrokerThatAloneVouchesForTheOtherLane() {
         assertThat(remove(BROKER_A, List.of()))
                 .asString()
