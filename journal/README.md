@@ -136,6 +136,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A log whose end was corrupt or missing passed for whole](bug-cut-log-passes-for-whole.md)
 - [The listeners of a host that was cut from its cell were missing, and no cell was named silent](bug-cut-off-host-taken-for-dead.md)
 - [Listeners of a server that was cut from its directory lost their assignments](bug-cut-off-server-loses-assignments.md)
+- [In a lone cell with a dead bridge, a restore stops every floor (open)](bug-dead-bridge-after-a-moved-slot.md)
 - [A cell whose servers and bridges had all died kept its listeners and its speaker](bug-dead-server-stays-on-air.md)
 - [The demo ended void on two cores](bug-demo-void-on-two-cores.md)
 - [A directory's replaced leader went on answering lists](bug-deposed-directory-answers.md)

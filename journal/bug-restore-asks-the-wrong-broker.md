@@ -9,7 +9,7 @@
 **Fix.** A restore compares each slot's holder with that of the records which it replaces. If they differ, or the backup has none, the slot is fenced with its holder unknown (`?`).
 No broker can confirm for it, so the barrier needs the voters, and waits out the lease. To take the replaced records' holder would be wrong when those are an old image.
 
-**Cost.** After such a restore, floors wait for one broker lease, and for a lone bridge until it is heard or taken out of the cluster file. One more kind of command in the log.
+**Cost.** After such a restore, floors wait for one broker lease, and for a lone bridge until it is heard, or [has a successor and the registry is recovered](bug-dead-bridge-after-a-moved-slot.md). One more kind of command in the log.
 
 **Still open.** If the records of the move are lost, the barrier asks the wrong broker.
 Tried: take every holder as unknown when no records are replaced, as after lost disks and in every recovery. On real processes that closed the case.

@@ -283,6 +283,16 @@ class RecoveryTest {
     }
 
     @Test
+    @KnownIssue("a slot whose possible holders both confirm")
+    void takesTheWordOfBothHoldersThoughTheLoneVoterIsDead() throws IOException {
+        confirmAllAt(restoreAfterTheSlotHasMoved(false));
+
+        assertThat(slotOfLaneA().deposed())
+                .as("a slot whose possible holders both confirm")
+                .isEmpty();
+    }
+
+    @Test
     void fencesASlotThatWasVacantInTheBackup() throws IOException {
         vacate();
         byte[] backup = snapshot();
@@ -333,8 +343,8 @@ class RecoveryTest {
         restore(backup, diskIsLost ? null : snapshot(), List.of(other));
     }
 
-    /** The backup's holder confirms whatever it is asked. The lone voter and the later holder are not heard. */
-    private void restoreAfterTheSlotHasMoved(boolean diskIsLost) throws IOException {
+    /** The backup's holder confirms whatever it is asked. The lone voter and the later holder, which is returned, are not heard. */
+    private Node restoreAfterTheSlotHasMoved(boolean diskIsLost) throws IOException {
         Node spare =
                 new Node("spare", List.of(Role.BROKER), "", Lane.A, true, "", "spare", Address.ipv4(9, 7000), 0, 0);
         apply(new Write.PutNode(spare));
@@ -344,7 +354,12 @@ class RecoveryTest {
         vacate();
         fill(spare);
         restore(backup, diskIsLost ? null : snapshot(), List.of(spare));
-        run(context(BROKER)).on(Topic.FENCE, (link, in) -> {
+        confirmAllAt(BROKER);
+        return spare;
+    }
+
+    private void confirmAllAt(Node broker) {
+        run(context(broker)).on(Topic.FENCE, (link, in) -> {
             if (FenceMessage.read(in) instanceof FenceMessage.Query query) {
                 link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
             }
