@@ -6,6 +6,12 @@
 
 **Cause.** With no reports from the cell, a broker's roll call is taken for proof that the bridges which it names are fed. `Bridge.takeCensus` sends to every broker that it has had a session with, so the call proves only the way from the bridge to the broker.
 
-**Fix.** None yet. Repair a cell's directory, or drain the cell, before you remove a bridge or a broker.
+**Fix.** None yet. Repair a cell's directory, or drain the cell, before you remove one of its bridges. By reading, a broker's removal has the same hole.
+
+**Tried.** For a bridge's removal, count only other bridges that report. The test then passed. On real processes the removal was refused, and the listener got 250 of 250 frames, in one run.
+But the registry sees the same roll calls when the other bridge is well, so no working bridge could be removed while its cell's reports were missing or late, and `UnreportedBridgesTest.removesItIfTheOtherLanesBrokerNamesItsBridge` failed.
+That may be the right price. It was left out because it reverses a tested rule, and had no second check.
+
+**Left to try.** Have a bridge's census say whether it hears that broker. To leave its name out instead would also change `Rolls.mayBeFed` and the status, which read the same names.
 
 **Tests.** `DrainRefusalTest.keepsItInASilentCellWhoseOtherBridgeSendsButHearsNothing`, which is expected to fail. It checks the refusal, and not the silence.
