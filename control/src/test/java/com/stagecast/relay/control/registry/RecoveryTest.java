@@ -293,6 +293,24 @@ class RecoveryTest {
     }
 
     @Test
+    void admitsNoSpeakerAfterARestoreWhileALaneIsNotHeard() throws IOException {
+        write(new Write.CreateRoom("final"));
+
+        assertThat(admitsASuccessorAfterRestoring(snapshot())).isFalse();
+    }
+
+    @Test
+    @KnownIssue("a successor to a holder who may be heard")
+    void norInARoomThatIsMadeAgain() throws IOException {
+        byte[] backup = snapshot();
+        write(new Write.CreateRoom("final"));
+
+        assertThat(admitsASuccessorAfterRestoring(backup))
+                .as("a successor to a holder who may be heard")
+                .isFalse();
+    }
+
+    @Test
     void fencesASlotThatWasVacantInTheBackup() throws IOException {
         vacate();
         byte[] backup = snapshot();
@@ -365,6 +383,18 @@ class RecoveryTest {
             }
         });
         world.runFor(5 * SECOND);
+    }
+
+    /** No broker or bridge is heard. */
+    private boolean admitsASuccessorAfterRestoring(byte[] backup) throws IOException {
+        write(new Write.GrantFloor("final", "old"));
+        restore(backup, snapshot(), List.of());
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "new"));
+        assertThat(slotOfLaneA().deposed()).isNotEmpty();
+        return state.catalog().rooms().values().stream()
+                .map(room -> room.floor())
+                .anyMatch(floor -> floor.speaker().equals("new") && !floor.pending());
     }
 
     private Slot slotOfLaneA() {
