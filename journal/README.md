@@ -272,6 +272,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A refused `remove-cell` had removed half of the cell](bug-remove-cell-half-applied.md)
 - [`remove-node` took the last broker that worked](bug-remove-node-silences-all.md)
 - [Removed cells that the cluster file still listed stopped every floor after a restore or a recovery](bug-removed-cells-freeze-floors.md)
+- [Cells that were removed after the backup stop every floor after a restore (open)](bug-removed-cells-in-the-backup.md)
 - [A removal got 200 while a cell that could not be heard played on](bug-removed-listener-hears-on.md)
 - [A removed node is trusted until it is revoked](bug-removed-node-still-trusted.md)
 - [A removed WHEP player heard on from its standby](bug-removed-player-hears-its-standby.md)

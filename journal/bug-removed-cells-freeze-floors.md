@@ -12,5 +12,6 @@
 If a removed cell is added again and the records of that are lost, the barrier does not wait for it, as before the earlier fix.
 
 **Still open.** A cell that is in the file but was never added looks like one whose records were lost, so it is still waited for. Not to wait would bring back two speakers, which is worse.
+So is [a removed cell that the backup has](bug-removed-cells-in-the-backup.md).
 
 **Tests.** `RecoveryTest.waitsForNoRemovedCellThatTheFileStillLists`, `waitsForACellThatWasRemovedAndAddedAgain`, and `waitsForNoCellThatIsOnlyPlanned`, which is expected to fail.

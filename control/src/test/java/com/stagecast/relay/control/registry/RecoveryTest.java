@@ -240,6 +240,26 @@ class RecoveryTest {
     }
 
     @Test
+    @KnownIssue("cells that the replaced records saw removed")
+    void waitsForNoCellThatWasRemovedSinceTheBackup() throws IOException {
+        write(new Write.CreateRoom("final"));
+        NEWER.forEach(this::enlist);
+        byte[] backup = snapshot();
+        for (Node bridge : NEWER) {
+            apply(new Write.RemoveCell(bridge.cell()));
+            retireFormerVoters();
+            assertThat(state.catalog().cell(bridge.cell())).isNull();
+        }
+
+        restore(backup, snapshot(), NEWER);
+        reportUntilNoFenceIsLeft();
+
+        assertThat(state.fences().all())
+                .as("cells that the replaced records saw removed")
+                .isEmpty();
+    }
+
+    @Test
     void waitsForACellThatWasRemovedAndAddedAgain() throws IOException {
         Node bridge = NEWER.getFirst();
         apply(new Write.PutNode(bridge));
