@@ -316,16 +316,24 @@ class RecoveryTest {
     void admitsNoSpeakerAfterARestoreWhileALaneIsNotHeard() throws IOException {
         write(new Write.CreateRoom("final"));
 
-        assertThat(admitsASuccessorAfterRestoring(snapshot())).isFalse();
+        assertThat(admitsASuccessorAfterRestoring(snapshot(), true)).isFalse();
     }
 
     @Test
-    @KnownIssue("a successor to a holder who may be heard")
     void norInARoomThatIsMadeAgain() throws IOException {
         byte[] backup = snapshot();
         write(new Write.CreateRoom("final"));
 
-        assertThat(admitsASuccessorAfterRestoring(backup))
+        assertThat(admitsASuccessorAfterRestoring(backup, true)).isFalse();
+    }
+
+    @Test
+    @KnownIssue("a successor to a holder who may be heard")
+    void norInOneWhoseRecordsAreLost() throws IOException {
+        byte[] backup = snapshot();
+        write(new Write.CreateRoom("final"));
+
+        assertThat(admitsASuccessorAfterRestoring(backup, false))
                 .as("a successor to a holder who may be heard")
                 .isFalse();
     }
@@ -406,9 +414,9 @@ class RecoveryTest {
     }
 
     /** No broker or bridge is heard. */
-    private boolean admitsASuccessorAfterRestoring(byte[] backup) throws IOException {
+    private boolean admitsASuccessorAfterRestoring(byte[] backup, boolean disksKept) throws IOException {
         write(new Write.GrantFloor("final", "old"));
-        restore(backup, snapshot(), List.of());
+        restore(backup, disksKept ? snapshot() : null, List.of());
         write(new Write.CreateRoom("final"));
         write(new Write.GrantFloor("final", "new"));
         assertThat(slotOfLaneA().deposed()).isNotEmpty();

@@ -126,6 +126,9 @@ public sealed interface Command {
     /** The last holder of a slot in the records that a restore replaced. */
     record CompareHolder(int slot, String broker) implements Command {}
 
+    /** A room of those records in which somebody may have been heard. */
+    record FenceIfLost(long id, String room, List<Integer> slots) implements Command {}
+
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
     record Sealed(Call call, long seal) implements Command {}
 
@@ -197,6 +200,8 @@ public sealed interface Command {
             case NoteRemoved(List<String> cells) -> out.u8(47).list(cells, Writer::text);
             case CompareHolder(int slot, String broker) ->
                 out.u8(48).varint(slot).text(broker);
+            case FenceIfLost(long id, String room, List<Integer> slots) ->
+                out.u8(49).varint(id).text(room).list(slots, (to, slot) -> to.varint(slot));
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);
                 out.u64(seal);
@@ -238,6 +243,7 @@ public sealed interface Command {
             case 46 -> new AwaitBridges(in.list(each -> WriteFormat.entry(each, Node.class)));
             case 47 -> new NoteRemoved(in.list(Reader::text));
             case 48 -> new CompareHolder(in.count(), in.text());
+            case 49 -> new FenceIfLost(in.varint(), in.text(), in.list(Reader::count));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));

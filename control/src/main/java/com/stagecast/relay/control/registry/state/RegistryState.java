@@ -220,6 +220,11 @@ public final class RegistryState implements ReplicatedState {
         former.slots().stream()
                 .filter(slot -> !slot.lastHolder().isEmpty())
                 .forEach(slot -> commands.add(new Command.CompareHolder(slot.id(), slot.lastHolder())));
+        for (Room room : former.rooms().values()) {
+            if (!room.floor().speaker().isEmpty() || room.floor().pending()) {
+                commands.add(new Command.FenceIfLost(room.id(), room.name(), List.of(room.slotA(), room.slotB())));
+            }
+        }
         return List.of(Command.toLogEntry(commands));
     }
 
@@ -353,6 +358,7 @@ public final class RegistryState implements ReplicatedState {
             case Command.AwaitBridges(List<Node> bridges) -> cluster.awaitBridges(bridges);
             case Command.NoteRemoved(List<String> cells) -> cluster.noteRemoved(cells);
             case Command.CompareHolder(int slot, String broker) -> slots.compareHolder(slot, broker);
+            case Command.FenceIfLost(long id, String room, List<Integer> on) -> rooms.fenceIfLost(id, room, on);
             case Command.Delivered(String webhook, long event) -> webhooks.delivered(webhook, event, 1);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 webhooks.delivered(webhook, event, nextEvents);

@@ -204,6 +204,16 @@ public final class RoomRules {
         grant(room.with(Floor.FREE), "", true, atMs);
     }
 
+    /** A room that a restore has taken away ends behind a fence like any other, which holds up the next of its name. */
+    void fenceIfLost(long id, String name, List<Integer> slots) {
+        List<Integer> known =
+                slots.stream().filter(slot -> catalog.slot(slot) != null).toList();
+        if (catalog.room(name) == null && !known.isEmpty()) {
+            fences.add(new Fence(nextVersion(), id, name, known, false));
+            feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
+        }
+    }
+
     /** What the first release did in place of {@link #freeAfterLoss}. Only its logs still need it. */
     void regrant(Room room, long atMs) {
         grant(room, room.floor().speaker(), true, atMs);
