@@ -300,7 +300,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [`keys retire-tokens` dropped the backend's own key](bug-retire-tokens-drops-backends-key.md)
 - [Revocations that ran at the same time overwrote each other](bug-revocations-lost.md)
 - [A role's thread ended while its process lived](bug-role-dies-and-process-lives.md)
-- [After a restore, a room that is made again under its name can have two speakers (open)](bug-room-made-again-after-a-restore.md)
+- [After a restore, a room that was made again under its name had two speakers](bug-room-made-again-after-a-restore.md)
 - [Drains went unanswered or were refused for empty rooms, and the overview missed small rooms](bug-rooms-counted-one-by-one.md)
 - [A roster lacked a phone that came back after its owner had used another device](bug-roster-lacks-returning-phone.md)
 - [The cluster's own token key lost its audience](bug-rotate-token-drops-audience.md)

@@ -15,6 +15,9 @@ That run's servers were late: they turned 584 hellos away and put 2.06 frames in
 
 The real runs had five cores of a machine that was overloaded with other work. Each build had one in which hellos were turned away. In the last row the voice servers took 0.65 cores in 0.2.0 and 0.64 in this build, and the brokers 0.23 and 0.25.
 
+On an idle machine of 32 cores, `scenarios/six-cells.toml` passed three runs of three at 85fd83ef, with first frames of 0.15 to 0.16 s, gaps of up to 84 ms and hand-offs of 456 to 465 ms.
+Three runs of 30cfd09b, in turns with those, gave 0.15 to 0.16 s, up to 89 ms, and 453 to 461 ms.
+
 **Still open.** Letting newcomers in while audio is late would take the time from those who are seated, which is what the rule is for. It was not changed.
 
 **Test.** `LateServerTest.orIfTheyStayLateForThatSecond` is expected to fail.

@@ -16,7 +16,8 @@ So a sweep has a new tag in the log, and the old one sets none (`DirectoryTest.k
 Having the server take the settlement back comes too late for a phone that returns as the directory does.
 
 **Cost.** A join takes a second entry, off the path of its acknowledgement, if its participant's assignment was forgotten in the last 5 to 10 minutes, or longer ago in a cell that has had few sweeps since.
-So does a newcomer who shares a bit: by calculation 4% of them, after 320,000 have left. Up to 2 MiB of bits, and a part appended to snapshots, of one to four bytes a seat. Not measured.
+So does a newcomer who shares a bit: by calculation 4% of them, after 320,000 have left. Up to 2 MiB of bits, and a part appended to snapshots, of one to four bytes a seat.
+In three runs each of `bench directory`, in turns on 32 idle cores, 200,000 first joins took 2.1 to 2.2 s at 85fd83ef against 2.1 to 2.6 at 30cfd09b, and their rejoins 2.8 to 3.2 against 3.0 to 3.9. That covers every change between the two, and has no forgotten seats.
 
 **Left.** A directory that begins with empty disks, or from the records of 0.2.0, does not know whom it forgot before. `DirectoryTest.soDoesOneThatHasBegun…` is expected to fail.
 
