@@ -328,6 +328,19 @@ class RecoveryTest {
     }
 
     @Test
+    void norInOneThatWasEndedBehindAFenceWhichHasYetToPass() throws IOException {
+        byte[] backup = snapshot();
+        write(new Write.CreateRoom("final"));
+        write(new Write.GrantFloor("final", "old"));
+        write(new Write.EndRoom("final"));
+
+        restore(backup, snapshot(), List.of());
+        restore(backup, snapshot(), List.of());
+
+        assertThat(admitsASuccessor()).isFalse();
+    }
+
+    @Test
     @KnownIssue("a successor to a holder who may be heard")
     void norInOneWhoseRecordsAreLost() throws IOException {
         byte[] backup = snapshot();
@@ -417,6 +430,10 @@ class RecoveryTest {
     private boolean admitsASuccessorAfterRestoring(byte[] backup, boolean disksKept) throws IOException {
         write(new Write.GrantFloor("final", "old"));
         restore(backup, disksKept ? snapshot() : null, List.of());
+        return admitsASuccessor();
+    }
+
+    private boolean admitsASuccessor() {
         write(new Write.CreateRoom("final"));
         write(new Write.GrantFloor("final", "new"));
         assertThat(slotOfLaneA().deposed()).isNotEmpty();

@@ -225,6 +225,9 @@ public final class RegistryState implements ReplicatedState {
                 commands.add(new Command.FenceIfLost(room.id(), room.name(), List.of(room.slotA(), room.slotB())));
             }
         }
+        before.fences.all().stream()
+                .filter(fence -> fence.isOfRoom() && former.room(fence.roomId()) == null)
+                .forEach(fence -> commands.add(new Command.FenceIfLost(fence.roomId(), fence.room(), fence.slots())));
         return List.of(Command.toLogEntry(commands));
     }
 
