@@ -8,7 +8,7 @@ The creation and the first grant succeeded at once. Then 250 frames of the old h
 **Cause.** `RegistryState.leap` fences the slots and the backup's rooms. A room that only the replaced records had got no fence, and a new room's first grant waits only for fences of its name.
 
 **Fix.** A restore ends each such room behind a fence, as any room ends, if its floor was held or pending. On real processes the creation and the grant now get `barrier_pending`, and the grant passes once the cut heals. With no cut, both succeed at the first call.
-A test of that fix found that a second restore, or one just after the room had ended, dropped the pending fence. Such fences are carried over too.
+A test of that fix found that a second restore, or one just after the room had ended, dropped the pending fence. Such fences are carried over too. None is raised under an id that another room of the backup has, since it would pass for that room's.
 
 **Cost.** One more kind of command in the log. The next room of such a name waits for a barrier.
 

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -338,6 +339,17 @@ class RecoveryTest {
         restore(backup, snapshot(), List.of());
 
         assertThat(admitsASuccessor()).isFalse();
+    }
+
+    /** The replaced records may be those of a cluster that was founded afresh, and counted its rooms from the start. */
+    @Test
+    void raisesNoFenceThatWouldPassForAnotherRoomOfThatId() {
+        write(new Write.CreateRoom("final"));
+        long id = Objects.requireNonNull(state.catalog().room("final")).id();
+
+        state.apply(Command.toLogEntry(List.of(new Command.FenceIfLost(id, "other", List.of(1, 2)))));
+
+        assertThat(state.fences().oldestOf("other")).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

@@ -208,7 +208,7 @@ public final class RoomRules {
     void fenceIfLost(long id, String name, List<Integer> slots) {
         List<Integer> known =
                 slots.stream().filter(slot -> catalog.slot(slot) != null).toList();
-        if (catalog.room(name) == null && !known.isEmpty()) {
+        if (catalog.room(name) == null && catalog.room(id) == null && !known.isEmpty()) {
             fences.add(new Fence(nextVersion(), id, name, known, false));
             feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
         }
