@@ -121,6 +121,7 @@ One note for each: who found it, how it showed, its cause, the fix, what that co
 - [A browser speaker was handed a pass that was already old](bug-browser-speakers-old-pass.md)
 - [A browser on WebSocket stayed, silent, in a cell without a feed](bug-browser-stays-in-unfed-cell.md)
 - [Browser tests could fail when a server was busy for a moment](bug-browser-tests-and-busy-servers.md)
+- [A listener is listed for some seconds in a cell that it gave up joining (open)](bug-called-off-move-is-listed.md)
 - [A group whose disk had been full never elected a leader again](bug-candidate-on-a-full-disk.md)
 - [A browser caster that loses UDP leaves its room silent for about 10 s](bug-caster-without-udp-waits.md)
 - [Removing a cell while a bridge elsewhere was down froze every floor](bug-cell-removal-freezes-the-floor.md)
