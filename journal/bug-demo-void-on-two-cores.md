@@ -16,6 +16,9 @@ The failing runs' records were not kept, so that this was their cause is inferre
 
 That host was too quick to void a run. Another 42 runs without the fix passed there too, with up to 142 ms.
 
+**Left.** At 9f21aca6, on two cores each, 3 runs of 20 from the archive were void, and 1 of 19 from a clone; one more lost a port to another test. Two of the four were beside other work, with clients about 300 ms behind in the first 5 s.
+The other two ran at the same time as each other on an otherwise idle machine, and their cause is not known.
+
 **Cost.** The rehearsal's time, before the cluster starts. It was not measured by itself.
 
 **Test.** None: it would be a timed one.
