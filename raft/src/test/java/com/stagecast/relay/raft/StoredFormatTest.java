@@ -72,8 +72,8 @@ class StoredFormatTest {
         assertThatThrownBy(() -> Reseed.restore(root.resolve("new"), registry, backup))
                 .hasMessageContaining("not registry");
 
-        Files.writeString(disk.resolve("format"), Internals.label(3, TestMember.GROUP.name()));
-        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 3");
+        Files.writeString(disk.resolve("format"), Internals.label(4, TestMember.GROUP.name()));
+        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 4");
     }
 
     @Test
@@ -131,7 +131,7 @@ class StoredFormatTest {
     void labelsADirectoryOfFormat1AnewSoThatAnOlderBuildRefusesIt() throws IOException {
         repair();
 
-        assertThat(disk.resolve("format")).hasContent(Internals.label(2, TestMember.GROUP.name()));
+        assertThat(disk.resolve("format")).hasContent(Internals.label(3, TestMember.GROUP.name()));
     }
 
     @Test

@@ -4,9 +4,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -15,18 +13,6 @@ public interface ReplicatedState {
     /** The state at one moment, which another thread may write out while commands go on being applied. */
     interface Snapshot {
         void writeTo(OutputStream out) throws IOException;
-
-        /** As {@link Writer#list} would write it, but with no copy of the whole in memory. */
-        static <T> Snapshot ofList(Collection<T> elements, BiConsumer<Writer, T> element) {
-            return stream -> {
-                Writer out = new Writer();
-                stream.write(out.varint(elements.size()).toBytes());
-                for (T each : elements) {
-                    element.accept(out.clear(), each);
-                    stream.write(out.array(), 0, out.length());
-                }
-            };
-        }
 
         static Snapshot of(Consumer<Writer> part) {
             return stream -> {
@@ -81,13 +67,8 @@ public interface ReplicatedState {
         return List.of();
     }
 
-    /** As {@link #onRecovered}, in a log of the second release. */
-    default void onRecoveredBySecondRelease(long wallMs) {
-        onRecovered(wallMs);
-    }
-
-    /** The same in a log of the first release, whose later entries count on what that release did. */
-    default void onRecoveredByFirstRelease(long wallMs) {
+    /** As {@link #onRecovered}, in a log of the first or second release, whose later entries count on what that release did. */
+    default void onRecoveredByRelease(int release, long wallMs) {
         onRecovered(wallMs);
     }
 }

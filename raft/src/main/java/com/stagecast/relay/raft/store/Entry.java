@@ -27,11 +27,11 @@ public enum Entry {
             case COMMAND -> state.apply(in.raw(in.remaining()));
             case BARRIER -> new byte[0];
             case RECOVERED_BY_FIRST_RELEASE -> {
-                state.onRecoveredByFirstRelease(in.u64());
+                state.onRecoveredByRelease(1, in.u64());
                 yield new byte[0];
             }
             case RECOVERED_BY_SECOND_RELEASE -> {
-                state.onRecoveredBySecondRelease(in.u64());
+                state.onRecoveredByRelease(2, in.u64());
                 yield new byte[0];
             }
             case RECOVERED -> {

@@ -9,9 +9,12 @@ import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -118,9 +121,8 @@ final class ClusterRules {
         cells.stream().filter(cell -> catalog.cell(cell) == null).forEach(removedCells::add);
     }
 
-    void restoreRemoved(List<String> cells) {
-        removedCells.clear();
-        removedCells.addAll(cells);
+    Table<?> removedCellsTable() {
+        return Table.of(removedCells, Writer::text, Reader::text);
     }
 
     /** A deadline of 0 ends the drain. */

@@ -18,9 +18,12 @@ import java.util.UUID;
 /**
  * One step of the registry's log. A command may be applied late or twice, so each names the state that it is meant
  * for, and does nothing to any other.
+ *
+ * <p>Members replay old entries, so a tag that a release has logged keeps its encoding and its effect for good. Tags that are no
+ * longer written are read by {@link OldLog}.
  */
 public sealed interface Command {
-    /** The format of log entries and snapshots. */
+    /** The format of log entries. */
     int FORMAT = 1;
 
     /** A command that the member which chose its nonce is waiting to see applied. */
@@ -91,10 +94,7 @@ public sealed interface Command {
     /** No broker can get a lease any more from the voters that were replaced at this version. */
     record Retire(Lane lane, long version) implements Command {}
 
-    /** A webhook's receiver has taken the events up to this one. Only older logs hold it. */
-    record Delivered(String webhook, long event) implements Command {}
-
-    /** The same, and how many events its next post holds. */
+    /** A webhook's receiver has taken the events up to this one, and its next post holds so many. */
     record TurnPage(String webhook, long event, int nextEvents) implements Command {}
 
     /** A speaker has connected, or is lost. */
@@ -141,15 +141,11 @@ public sealed interface Command {
 
     static List<Command> fromLogEntry(byte[] entry) {
         Reader in = new Reader(entry);
-        checkFormat(in);
-        return in.list(Command::read);
-    }
-
-    static void checkFormat(Reader in) {
         int format = in.u8();
         if (format != FORMAT) {
             throw new MalformedException("the registry's data has format " + format + "; this build reads " + FORMAT);
         }
+        return in.list(Command::read);
     }
 
     static void write(Writer out, Command command) {
@@ -207,17 +203,15 @@ public sealed interface Command {
                 out.u64(seal);
             }
             case Dismiss(Call call) -> write(out.u8(42), call);
-            case Delivered(String webhook, long event) ->
-                out.u8(9).text(webhook).varint(event);
         }
     }
 
     static Command read(Reader in) {
-        return switch (in.u8()) {
+        int tag = in.u8();
+        return switch (tag) {
             case 1 -> new Mark(in.u64());
             case 2 -> readCall(in);
             case 3 -> new Seed(in.list(Entry::read));
-            case 80 -> new Found(in.varint() * 1000);
             case 83 -> new Found(in.varint());
             case 81 -> new Founded(in.text());
             case 82 -> new NoteHistory(in.text(), new Cell.History(in.varint(), in.text()));
@@ -226,7 +220,6 @@ public sealed interface Command {
             case 6 -> new Fill(in.count(), in.varint(), in.text());
             case 7 -> new Enlist(in.text());
             case 8 -> new Retire(in.choice(Lane.values()), in.varint());
-            case 9 -> new Delivered(in.text(), in.varint());
             case 20 -> new Announce(readInnerCall(in));
             case 21 -> new Schedule(in.varint(), in.varint());
             case 30 -> new Refuse(readInnerCall(in), Problem.LIMIT_REACHED, in.text());
@@ -247,10 +240,9 @@ public sealed interface Command {
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
-            case 71 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), 0);
             case 72 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), in.varint());
             case 73 -> new File(in.choice(Lane.values()), FiledBookmark.read(in));
-            default -> throw new MalformedException("unknown registry command");
+            default -> OldLog.read(tag, in);
         };
     }
 

@@ -3,7 +3,7 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -79,17 +79,10 @@ public final class ConnectedSpeakers {
         return room;
     }
 
-    Snapshot snapshot() {
-        List<Map.Entry<Speaker, Long>> copy =
-                sinceMs.entrySet().stream().map(Map.Entry::copyOf).toList();
-        return Snapshot.ofList(copy, (out, each) -> each.getKey().write(out).varint(each.getValue()));
-    }
-
-    /** Older snapshots end before them. */
-    void restore(Reader in) {
-        sinceMs.clear();
-        for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {
-            sinceMs.put(Speaker.read(in), in.varint());
-        }
+    Table<?> table() {
+        return Table.ofMap(
+                sinceMs,
+                (out, row) -> row.getKey().write(out).varint(row.getValue()),
+                in -> Map.entry(Speaker.read(in), in.varint()));
     }
 }

@@ -3,7 +3,7 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -77,16 +77,6 @@ public final class EventLog {
         origin = id;
     }
 
-    Snapshot snapshotOfOrigin() {
-        long copy = origin;
-        return Snapshot.of(out -> out.varint(copy));
-    }
-
-    /** Older snapshots end before it. */
-    void restoreOrigin(Reader in) {
-        origin = in.remaining() > 0 ? in.varint() : 0;
-    }
-
     /** A speaker's event changes no catalog, so it takes the id after the last, and the ids run ahead of the versions. */
     void add(long version, Event.Type type, long atMs, Room room, String participant) {
         boolean isChange = type != Event.Type.SPEAKER_CONNECTED && type != Event.Type.SPEAKER_LOST;
@@ -114,44 +104,44 @@ public final class EventLog {
         gaps.add(id);
     }
 
-    Snapshot snapshotOfGaps() {
-        return Snapshot.ofList(List.copyOf(gaps), Writer::varint);
-    }
-
-    /** Older snapshots end before them. */
-    void restoreGaps(Reader in) {
-        gaps.clear();
-        if (in.remaining() > 0) {
-            gaps.addAll(in.list(Reader::varint));
-        }
-    }
-
     /** Tells readers who have not reached this id that they have missed something. */
     void forgetUpTo(long id) {
         byId.headMap(id, true).clear();
         forgottenId = id;
     }
 
-    Snapshot snapshot() {
-        List<Event> copy = List.copyOf(byId.values());
-        long forgotten = forgottenId;
-        return Snapshot.inTurn(List.of(Snapshot.of(out -> out.varint(forgotten)), Snapshot.ofList(copy, (w, event) -> {
-            w.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
-            w.varint(event.roomId()).text(event.participant()).varint(event.grant());
-        })));
+    Table<?> table() {
+        return new Table<Event>(() -> List.copyOf(byId.values()), EventLog::write, EventLog::read, stored -> {
+            byId.clear();
+            stored.forEach(this::add);
+        });
     }
 
-    void restore(Reader in) {
-        byId.clear();
-        forgottenId = in.varint();
-        in.list(r -> new Event(
-                        r.varint(),
-                        r.choice(Event.Type.values()),
-                        r.varint(),
-                        r.text(),
-                        r.varint(),
-                        r.text(),
-                        r.varint()))
-                .forEach(this::add);
+    Table<?> forgottenTable() {
+        return Table.ofNumber(() -> forgottenId, stored -> forgottenId = stored);
+    }
+
+    Table<?> gapsTable() {
+        return Table.of(gaps, Writer::varint, Reader::varint);
+    }
+
+    Table<?> originTable() {
+        return Table.ofNumber(() -> origin, this::startAfter);
+    }
+
+    private static void write(Writer out, Event event) {
+        out.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
+        out.varint(event.roomId()).text(event.participant()).varint(event.grant());
+    }
+
+    private static Event read(Reader in) {
+        return new Event(
+                in.varint(),
+                in.choice(Event.Type.values()),
+                in.varint(),
+                in.text(),
+                in.varint(),
+                in.text(),
+                in.varint());
     }
 }

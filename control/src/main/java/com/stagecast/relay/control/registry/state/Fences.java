@@ -2,9 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
-import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.core.log.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,39 +124,29 @@ public final class Fences {
                 .forEach(this::remove);
     }
 
-    Consumer<Writer> snapshot() {
-        List<Fence> copy = List.copyOf(all());
-        return out -> out.list(copy, Fence::write);
+    Table<?> table() {
+        return new Table<Fence>(() -> List.copyOf(all()), Fence::write, Fence::read, stored -> {
+            byVersion.clear();
+            byRoom.clear();
+            stored.forEach(this::add);
+        });
     }
 
-    void restore(Reader in) {
-        byVersion.clear();
-        byRoom.clear();
-        in.list(Fence::read).forEach(this::add);
+    Table<?> leaversTable() {
+        return Table.ofMap(
+                leavers,
+                (out, row) -> {
+                    Floor floor = row.getValue().floor();
+                    out.varint(row.getKey()).varint(floor.grant()).text(floor.speaker());
+                    out.varint(row.getValue().behind());
+                },
+                in -> Map.entry(in.varint(), new Leaver(new Floor(in.varint(), in.text(), false), in.varint())));
     }
 
-    Snapshot snapshotOfNotices() {
-        return Snapshot.inTurn(List.of(
-                Snapshot.ofList(new TreeMap<>(leavers).entrySet(), (out, each) -> {
-                    Floor floor = each.getValue().floor();
-                    out.varint(each.getKey()).varint(floor.grant()).text(floor.speaker());
-                    out.varint(each.getValue().behind());
-                }),
-                Snapshot.ofList(
-                        new TreeMap<>(waitsNs).entrySet(),
-                        (out, each) -> out.varint(each.getKey()).varint(each.getValue()))));
-    }
-
-    void restoreNotices(Reader in) {
-        leavers.clear();
-        waitsNs.clear();
-        if (in.remaining() > 0) {
-            for (int left = in.count(); left > 0; left--) {
-                leavers.put(in.varint(), new Leaver(new Floor(in.varint(), in.text(), false), in.varint()));
-            }
-            for (int left = in.count(); left > 0; left--) {
-                waitsNs.put(in.varint(), in.varint());
-            }
-        }
+    Table<?> waitsTable() {
+        return Table.ofMap(
+                waitsNs,
+                (out, row) -> out.varint(row.getKey()).varint(row.getValue()),
+                in -> Map.entry(in.varint(), in.varint()));
     }
 }

@@ -3,13 +3,11 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FiledBookmark;
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Reader;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The newest {@link FiledBookmark} of each open room, in each lane. */
 public final class FiledBookmarks {
@@ -40,18 +38,12 @@ public final class FiledBookmarks {
         return room;
     }
 
-    Snapshot snapshot() {
-        return Snapshot.inTurn(byLane.stream()
-                .map(byRoom -> Snapshot.ofList(List.copyOf(byRoom.values()), FiledBookmark::write))
-                .toList());
-    }
-
-    /** Older snapshots end before them. */
-    void restore(Reader in) {
-        byLane.forEach(Map::clear);
-        if (in.remaining() > 0) {
-            Stream.of(Lane.values())
-                    .forEach(lane -> in.list(FiledBookmark::read).forEach(each -> file(lane, each)));
-        }
+    Table<?> table(Lane lane) {
+        Map<Long, FiledBookmark> byRoom = byLane.get(lane.ordinal());
+        return new Table<FiledBookmark>(
+                () -> List.copyOf(byRoom.values()), FiledBookmark::write, FiledBookmark::read, stored -> {
+                    byRoom.clear();
+                    stored.forEach(each -> file(lane, each));
+                });
     }
 }

@@ -1,7 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
-import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.core.log.Table;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -35,21 +34,14 @@ public final class FoundedCells {
         knowsAll = false;
     }
 
-    Snapshot snapshot() {
-        boolean all = knowsAll;
-        Map<String, Boolean> copy = new TreeMap<>(known);
-        return Snapshot.of(out -> out.bool(all)
-                .list(copy.entrySet(), (to, each) -> to.text(each.getKey()).bool(each.getValue())));
+    Table<?> table() {
+        return Table.ofMap(
+                known,
+                (out, row) -> out.text(row.getKey()).bool(row.getValue()),
+                in -> Map.entry(in.text(), in.bool()));
     }
 
-    /** Older snapshots end before it. */
-    void restore(Reader in) {
-        forget();
-        if (in.remaining() > 0) {
-            knowsAll = in.bool();
-            for (int left = in.count(); left > 0; left--) {
-                known.put(in.text(), in.bool());
-            }
-        }
+    Table<?> knowsAllTable() {
+        return Table.ofNumber(() -> knowsAll ? 1 : 0, stored -> knowsAll = stored != 0);
     }
 }

@@ -2,7 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
@@ -83,17 +83,18 @@ final class RecentWrites {
         bytes += done.result.length;
     }
 
-    Snapshot snapshot() {
-        return Snapshot.ofList(List.copyOf(byId.values()), (out, done) -> {
-            out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
-            out.varint(done.checksum).raw(done.result);
-        });
-    }
-
-    void restore(Reader in) {
-        byId.clear();
-        bytes = 0;
-        in.list(r -> new Done(new UUID(r.u64(), r.u64()), r.varint(), Result.read(r)))
-                .forEach(this::add);
+    Table<?> table() {
+        return new Table<Done>(
+                () -> List.copyOf(byId.values()),
+                (out, done) -> {
+                    out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
+                    out.varint(done.checksum).raw(done.result);
+                },
+                in -> new Done(new UUID(in.u64(), in.u64()), in.varint(), Result.read(in)),
+                stored -> {
+                    byId.clear();
+                    bytes = 0;
+                    stored.forEach(this::add);
+                });
     }
 }

@@ -214,11 +214,6 @@ public final class RoomRules {
         }
     }
 
-    /** What the first release did in place of {@link #freeAfterLoss}. Only its logs still need it. */
-    void regrant(Room room, long atMs) {
-        grant(room, room.floor().speaker(), true, atMs);
-    }
-
     /** Until a notice is scheduled no successor can have spoken, so it serves later grants too. */
     private Room giveNotice(Room old, String speaker, long atMs) {
         Notice notice = old.notice();
@@ -242,7 +237,7 @@ public final class RoomRules {
         return room != null && room.notice().equals(new Notice(version, 0)) ? room : null;
     }
 
-    private Room grant(Room old, String speaker, boolean pending, long atMs) {
+    Room grant(Room old, String speaker, boolean pending, long atMs) {
         // Nobody is admitted behind a plain fence, so one that is already up serves later grants too.
         if (pending && (!old.floor().pending() || old.notice().isGiven())) {
             fence(old);

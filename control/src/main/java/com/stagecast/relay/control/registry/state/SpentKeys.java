@@ -1,6 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -53,25 +53,26 @@ final class SpentKeys {
                         .orElse(0);
     }
 
-    Snapshot snapshot() {
+    Table<?> table() {
+        return new Table<long[]>(
+                this::copy,
+                (out, block) -> Arrays.stream(block).forEach(out.varint(block.length)::u64),
+                in -> in.list(Reader::u64).stream().mapToLong(Long::longValue).toArray(),
+                this::replace);
+    }
+
+    private List<long[]> copy() {
         List<long[]> all = new ArrayList<>(blocks);
         if (!newest.isEmpty()) {
             all.add(sortedNewest());
         }
-        return Snapshot.ofList(all, (out, block) -> {
-            out.varint(block.length);
-            Arrays.stream(block).forEach(out::u64);
-        });
+        return all;
     }
 
-    /** An older snapshot has none. */
-    void restore(Reader in) {
+    private void replace(List<long[]> stored) {
         blocks.clear();
         newest.clear();
-        if (in.remaining() > 0) {
-            blocks.addAll(in.list(block ->
-                    block.list(Reader::u64).stream().mapToLong(Long::longValue).toArray()));
-        }
+        blocks.addAll(stored);
         if (!blocks.isEmpty() && blocks.getLast().length < BLOCK) {
             Arrays.stream(blocks.removeLast()).forEach(newest::add);
         }

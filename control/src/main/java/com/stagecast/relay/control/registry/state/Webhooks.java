@@ -2,13 +2,11 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
-import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.core.log.Table;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** Where events are posted, and how far each receiver has got. */
 public final class Webhooks {
@@ -56,29 +54,18 @@ public final class Webhooks {
         byName.computeIfPresent(name, (_, old) -> event > old.delivered ? old.at(event, nextEvents) : old);
     }
 
-    Consumer<Writer> snapshot() {
-        List<Hook> copy = all();
-        return out -> out.list(
-                copy,
-                (w, hook) -> w.text(hook.name).text(hook.url).u64(hook.salt).varint(hook.delivered));
-    }
-
-    void restore(Reader in) {
-        byName.clear();
-        in.list(r -> new Hook(r.text(), r.text(), r.u64(), r.varint(), 1)).forEach(hook -> byName.put(hook.name, hook));
-    }
-
-    /** A part of its own, which older snapshots lack. */
-    Consumer<Writer> snapshotOfPages() {
-        List<Hook> longer = all().stream().filter(hook -> hook.pageEvents > 1).toList();
-        return out -> out.list(longer, (w, hook) -> w.text(hook.name).varint(hook.pageEvents));
-    }
-
-    void restorePages(Reader in) {
-        for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {
-            String name = in.text();
-            int events = in.count();
-            byName.computeIfPresent(name, (_, hook) -> hook.at(hook.delivered, events));
-        }
+    Table<?> table() {
+        return new Table<Hook>(
+                this::all,
+                (out, hook) -> out.text(hook.name)
+                        .text(hook.url)
+                        .u64(hook.salt)
+                        .varint(hook.delivered)
+                        .varint(hook.pageEvents),
+                in -> new Hook(in.text(), in.text(), in.u64(), in.varint(), in.count()),
+                stored -> {
+                    byName.clear();
+                    stored.forEach(hook -> byName.put(hook.name, hook));
+                });
     }
 }

@@ -28,14 +28,12 @@ import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.World;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -344,7 +342,7 @@ class RegistryStateTest {
     void forgetsTheEventsThatTheSecondReleasesRestoreForgot() {
         write(new Write.CreateRoom("final"));
 
-        state.onRecoveredBySecondRelease(1_800_000_000_000L);
+        state.onRecoveredByRelease(2, 1_800_000_000_000L);
 
         assertThat(state.events().after("", 0, 10).events())
                 .extracting(Event::type)
@@ -394,7 +392,7 @@ class RegistryStateTest {
         write(new Write.CreateRoom("final"));
         write(new Write.GrantFloor("final", "ann"));
 
-        state.onRecoveredByFirstRelease(1_800_000_000_000L);
+        state.onRecoveredByRelease(1, 1_800_000_000_000L);
 
         assertThat(state.catalog().room("final").floor().speaker()).isEqualTo("ann");
     }
@@ -411,24 +409,19 @@ class RegistryStateTest {
         assertThat(events.after("", 4, 1).next()).isEqualTo(6);
     }
 
-    /** If this fails, data on disk has changed meaning: raise {@link Command#FORMAT}, and go on reading these files. */
+    /** If this fails, data on disk has changed meaning: use a new tag, and go on reading these files. */
     @Test
     void readsAndWritesTheStoredFormat() throws IOException {
-        byte[] entry = everyCommand();
         state = empty();
-        state.apply(entry);
+        state.apply(fixture("log-entry-1.bin"));
+        RegistryState migrated = restored(fixture("snapshot-1.bin"));
+        // That snapshot is from before removed cells were kept.
+        migrated.cluster.noteRemoved(List.of("south"));
+        migrated.foundedCells.onRemoved("south");
 
-        assertThat(entry).isEqualTo(fixture("log-entry-1.bin"));
-        // The lists that have been appended since are empty here, but for the last two: the cells that were removed.
-        byte[] grown = Arrays.copyOf(fixture("snapshot-1.bin"), fixture("snapshot-1.bin").length + 13);
-        byte[] removedCell =
-                new Writer().u8(1).text("south").bool(false).u8(1).text("south").toBytes();
-        assertThat(bytesOf(state.snapshot()))
-                .isEqualTo(new Writer()
-                        .raw(Arrays.copyOf(grown, grown.length - 2))
-                        .raw(removedCell)
-                        .toBytes());
-        assertThat(bytesOf(restored(fixture("snapshot-1.bin")).snapshot())).isEqualTo(grown);
+        assertThat(Command.fromLogEntry(fixture("log-entry-1.bin"))).isEqualTo(Command.fromLogEntry(everyCommand()));
+        assertThat(bytesOf(migrated.snapshot())).isEqualTo(bytesOf(state.snapshot()));
+        assertThat(bytesOf(restored(bytesOf(state.snapshot())).snapshot())).isEqualTo(bytesOf(state.snapshot()));
         assertThat(restored(fixture("snapshot-1.bin"))
                         .catalog()
                         .room("finale é")
@@ -485,7 +478,7 @@ class RegistryStateTest {
                 new Command.Depose(1, 1),
                 new Command.Pass(1),
                 new Command.Fill(1, 1, "a-us"),
-                new Command.Delivered("backend", 99)));
+                new Command.TurnPage("backend", 99, 1)));
     }
 
     private Fence giveNotice() {

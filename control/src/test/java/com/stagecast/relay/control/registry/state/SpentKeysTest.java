@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.log.TaggedSnapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.ByteArrayOutputStream;
@@ -38,8 +39,9 @@ class SpentKeysTest {
             keys.add(new UUID(0, Integer.MAX_VALUE + (long) n), SpentKeys.KEPT + n);
         }
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        keys.snapshot().writeTo(snapshot);
-        keys.restore(new Reader(snapshot.toByteArray()));
+        TaggedSnapshot tables = new TaggedSnapshot().with(1, keys.table());
+        tables.take().writeTo(snapshot);
+        tables.restore(new Reader(snapshot.toByteArray()));
 
         assertThat(keys.has(FIRST)).isFalse();
         assertThat(keys.forgetsUpToMs()).isBetween((long) SpentKeys.KEPT, SpentKeys.KEPT * 17L / 16);

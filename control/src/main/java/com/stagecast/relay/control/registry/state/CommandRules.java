@@ -1,0 +1,149 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.fence.FiledBookmark;
+import com.stagecast.relay.protocol.wire.Lane;
+import java.util.List;
+import java.util.Set;
+
+/** Applies each command of the log, by handing it to the part of the state that it changes. */
+final class CommandRules {
+    private final RegistryState state;
+    private final RegistryState.Observer observer;
+
+    CommandRules(RegistryState state, RegistryState.Observer observer) {
+        this.state = state;
+        this.observer = observer;
+    }
+
+    void apply(Command command) {
+        switch (command) {
+            case Command.Mark(long nonce) -> observer.onMark(nonce);
+            case Command.Call call -> answer(call, call);
+            case Command.Refuse(Command.Call call, Problem problem, String message) ->
+                observer.onResult(
+                        call.nonce(), state.recentWrites.once(call, () -> new Result.Refused(problem, message)));
+            case Command.Announce(Command.Call call) -> answer(call, command);
+            case Command.Sealed sealed -> answer(sealed.call(), command);
+            case Command.Dismiss(Command.Call call) -> answer(call, command);
+            case Command.Schedule(long fence, long afterNs) -> state.rooms.schedule(fence, afterNs);
+            case Command.Renew(long fence, Floor leaver, long removedAtMs) ->
+                state.rooms.renew(fence, leaver, removedAtMs);
+            case Command.File(Lane lane, FiledBookmark bookmark) -> state.bookmarks.file(lane, bookmark);
+            case Command.Found(long origin) -> {
+                if (state.catalog.version() == 0) {
+                    if (state.events.lastGap() == 0) {
+                        state.foundedCells.onNewCluster();
+                    }
+                    state.events.startAfter(state.events.lastGap() > 0 ? state.events.lastGap() : origin);
+                }
+            }
+            case Command.Founded(String cell) -> {
+                if (state.catalog.cell(cell) != null) {
+                    state.foundedCells.onFounded(cell);
+                }
+            }
+            case Command.NoteHistory(String cell, Cell.History history) -> state.cluster.noteHistory(cell, history);
+            case Command.Seed(List<Entry> entries) -> {
+                if (state.catalog.version() == 0) {
+                    // As a whole, so that no node sees half a state.cluster.
+                    state.feed.restore(Math.max(FirstCatalog.VERSION, state.events.lastGap()), entries);
+                }
+            }
+            case Command.Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
+                state.speakers.attend(speaker, connected, atMs);
+            case Command.Pass(long version) -> pass(version);
+            case Command.Depose(int slot, long epoch) -> state.slots.depose(slot, epoch);
+            case Command.Fill(int slot, long epoch, String broker) -> state.slots.fill(slot, epoch, broker);
+            case Command.Enlist(String bridge) -> state.cluster.enlist(bridge);
+            case Command.Appoint(String cell, Lane lane, List<String> seconds) ->
+                state.cluster.appoint(cell, lane, seconds);
+            case Command.Retire(Lane lane, long version) ->
+                state.formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
+            case Command.Reinstate(RemovedParticipant removed) -> state.rooms.reinstate(removed);
+            case Command.CarryOver(String room, RemovedParticipant removed) -> state.rooms.carryOver(room, removed);
+            case Command.KeepVoters(List<String> bridges) -> state.cluster.keepVoters(Set.copyOf(bridges));
+            case Command.AwaitVoters(Lane lane, List<String> voters) -> state.cluster.awaitVoters(lane, voters);
+            case Command.AwaitBridges(List<Node> bridges) -> state.cluster.awaitBridges(bridges);
+            case Command.NoteRemoved(List<String> cells) -> state.cluster.noteRemoved(cells);
+            case Command.CompareHolder(int slot, String broker) -> state.slots.compareHolder(slot, broker);
+            case Command.FenceIfLost(long id, String room, List<Integer> on) -> state.rooms.fenceIfLost(id, room, on);
+            case Command.TurnPage(String webhook, long event, int nextEvents) ->
+                state.webhooks.delivered(webhook, event, nextEvents);
+        }
+    }
+
+    private void answer(Command.Call call, Command form) {
+        observer.onResult(call.nonce(), state.recentWrites.once(call, () -> resultOf(call, form)));
+        if (call.write().withdraws()) {
+            state.lastWithdrawal = state.catalog.version();
+        }
+    }
+
+    private void pass(long version) {
+        Fence fence = state.fences.at(version);
+        if (fence == null) {
+            return;
+        }
+        state.fences.pass(fence);
+        if (fence.isOfRoom()) {
+            state.rooms.pass(fence);
+        } else {
+            state.slots.pass(fence);
+        }
+    }
+
+    private Result resultOf(Command.Call call, Command form) {
+        long atMs = call.atMs();
+        try {
+            return switch (call.write()) {
+                case Write.CreateRoom w -> new Result.RoomIs(state.rooms.create(w, atMs));
+                case Write.EndRoom w ->
+                    new Result.RoomIs(state.bookmarks.onEnded(state.speakers.onEnded(state.rooms.end(w, atMs))));
+                case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));
+                case Write.GrantFloor w ->
+                    new Result.RoomIs(state.rooms.setFloor(
+                            w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));
+                case Write.RevokeFloor w ->
+                    new Result.RoomIs(state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
+                case Write.RemoveParticipant w ->
+                    new Result.RoomIs(state.rooms.removeParticipant(
+                            w.room(),
+                            w.participant(),
+                            atMs,
+                            form instanceof Command.Sealed sealed ? sealed.seal() : 0));
+                case Write.PutNode w -> change(() -> state.cluster.putNode(w.node()));
+                case Write.RemoveNode w ->
+                    change(() -> state.cluster.removeNode(w.name(), form instanceof Command.Dismiss));
+                case Write.PutCell w -> change(() -> state.cluster.putCell(w.name(), w.weight()));
+                case Write.RemoveCell w ->
+                    change(() -> {
+                        state.cluster.removeCell(w.name(), atMs);
+                        state.foundedCells.onRemoved(w.name());
+                    });
+                case Write.Drain w -> change(() -> state.cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
+                case Write.CancelDrain w -> change(() -> state.cluster.drain(w.target(), w.name(), 0));
+                case Write.PutWebhook w ->
+                    change(() -> state.webhooks.put(
+                            w.name(), w.url(), call.nonce(), state.events.lastId(state.catalog.version())));
+                case Write.RemoveWebhook w -> change(() -> state.webhooks.remove(w.name()));
+            };
+        } catch (RefusedException e) {
+            Answer.Failed<?> failed = e.toAnswer();
+            return new Result.Refused(failed.problem(), failed.message());
+        }
+    }
+
+    private Result change(Runnable rule) {
+        rule.run();
+        return new Result.Changed(state.catalog.version());
+    }
+}

@@ -1,0 +1,94 @@
+package com.stagecast.relay.control.registry.state;
+
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.StrayRemovals;
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.core.log.Table;
+import com.stagecast.relay.core.log.TaggedSnapshot;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The registry's snapshot: one byte for its format, then the rows of these tables. To store more, add a table under a new tag. */
+final class SnapshotFormat {
+    private static final int FORMAT = 3;
+
+    static final int CATALOG_VERSION = 1;
+    static final int CATALOG = 2;
+    static final int FORMER_VOTERS = 3;
+    static final int FENCES = 4;
+    static final int NOTICE_LEAVERS = 5;
+    static final int NOTICE_WAITS = 6;
+    static final int RECENT_WRITES = 7;
+    static final int SPENT_KEYS = 8;
+    static final int LAST_FORGOTTEN_EVENT = 9;
+    static final int EVENTS = 10;
+    static final int EVENT_GAPS = 11;
+    static final int EVENT_ORIGIN = 12;
+    static final int WEBHOOKS = 13;
+    static final int SPEAKERS = 14;
+    static final int BOOKMARKS_A = 15;
+    static final int BOOKMARKS_B = 16;
+    static final int STRAY_REMOVALS = 17;
+    static final int KNOWS_ALL_FOUNDED_CELLS = 18;
+    static final int FOUNDED_CELLS = 19;
+    static final int REMOVED_CELLS = 20;
+
+    private SnapshotFormat() {}
+
+    private static TaggedSnapshot tablesOf(RegistryState state) {
+        AtomicLong version = new AtomicLong();
+        StrayRemovals strays = state.rooms.strays;
+        return new TaggedSnapshot()
+                .with(CATALOG_VERSION, Table.ofNumber(state.catalog::version, version::set))
+                .with(
+                        CATALOG,
+                        new Table<Entry>(
+                                state.catalog::entries,
+                                Entry::write,
+                                Entry::read,
+                                entries -> state.feed.restore(version.get(), entries)))
+                .with(FORMER_VOTERS, Table.of(state.formerVoters, FormerVoters::write, FormerVoters::read))
+                .with(FENCES, state.fences.table())
+                .with(NOTICE_LEAVERS, state.fences.leaversTable())
+                .with(NOTICE_WAITS, state.fences.waitsTable())
+                .with(RECENT_WRITES, state.recentWrites.table())
+                .with(SPENT_KEYS, state.recentWrites.spent.table())
+                .with(LAST_FORGOTTEN_EVENT, state.events.forgottenTable())
+                .with(EVENTS, state.events.table())
+                .with(EVENT_GAPS, state.events.gapsTable())
+                .with(EVENT_ORIGIN, state.events.originTable())
+                .with(WEBHOOKS, state.webhooks.table())
+                .with(SPEAKERS, state.speakers.table())
+                .with(BOOKMARKS_A, state.bookmarks.table(Lane.A))
+                .with(BOOKMARKS_B, state.bookmarks.table(Lane.B))
+                .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
+                .with(KNOWS_ALL_FOUNDED_CELLS, state.foundedCells.knowsAllTable())
+                .with(FOUNDED_CELLS, state.foundedCells.table())
+                .with(REMOVED_CELLS, state.cluster.removedCellsTable());
+    }
+
+    static Snapshot take(RegistryState state) {
+        return Snapshot.inTurn(
+                List.of(Snapshot.of(out -> out.u8(FORMAT)), tablesOf(state).take()));
+    }
+
+    static void restore(RegistryState state, InputStream stream) throws IOException {
+        Reader in = new Reader(stream.readAllBytes());
+        try {
+            int format = in.u8();
+            switch (format) {
+                case FORMAT -> tablesOf(state).restore(in);
+                case OldSnapshot.FORMAT -> tablesOf(state).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
+                default -> throw new MalformedException("it has format " + format + ", which this build does not know");
+            }
+        } catch (MalformedException e) {
+            throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);
+        }
+    }
+}

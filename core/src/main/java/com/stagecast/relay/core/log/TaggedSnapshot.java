@@ -1,0 +1,87 @@
+package com.stagecast.relay.core.log;
+
+import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Stores a state as {@link Table}s. Each row is its table's tag (varint) and then its bytes, behind their count. */
+public final class TaggedSnapshot {
+    private final Map<Integer, Table<?>> tables = new LinkedHashMap<>();
+
+    /** Takes the rows of a stored state. */
+    public interface Rows {
+        void add(int tag, byte[] row);
+    }
+
+    /** Tables are restored in the order in which they were added. A tag that a release has stored keeps its meaning for good. */
+    public TaggedSnapshot with(int tag, Table<?> table) {
+        if (tables.putIfAbsent(tag, table) != null) {
+            throw new IllegalArgumentException("two tables have the tag " + tag);
+        }
+        return this;
+    }
+
+    /** Copies the tables now. The rows are encoded one at a time, as the result is written. */
+    public Snapshot take() {
+        return Snapshot.inTurn(tables.entrySet().stream()
+                .map(each -> take(each.getKey(), each.getValue()))
+                .toList());
+    }
+
+    private static <T> Snapshot take(int tag, Table<T> table) {
+        List<T> rows = table.copy().get();
+        return stream -> {
+            Writer head = new Writer();
+            Writer body = new Writer();
+            for (T row : rows) {
+                table.write().accept(body.clear(), row);
+                head.clear().varint(tag).varint(body.length());
+                stream.write(head.array(), 0, head.length());
+                stream.write(body.array(), 0, body.length());
+            }
+        };
+    }
+
+    /** Replaces every table by the rows that remain in the reader. */
+    public void restore(Reader in) {
+        restoreFrom(rows -> {
+            while (in.remaining() > 0) {
+                rows.add(in.count(), in.bytes());
+            }
+        });
+    }
+
+    /** Replaces every table by the rows that a migration gives. Nothing is replaced unless all of them can be read. */
+    public void restoreFrom(Consumer<Rows> source) {
+        Map<Integer, Loading<?>> loading = new LinkedHashMap<>();
+        tables.forEach((tag, table) -> loading.put(tag, new Loading<>(table)));
+        source.accept((tag, row) -> {
+            Loading<?> table = loading.get(tag);
+            if (table == null) {
+                throw new MalformedException("it has a table " + tag + ", which only a later release can read");
+            }
+            table.add(row);
+        });
+        loading.values().forEach(Loading::finish);
+    }
+
+    private record Loading<T>(Table<T> table, List<T> rows) {
+        Loading(Table<T> table) {
+            this(table, new ArrayList<>());
+        }
+
+        void add(byte[] row) {
+            rows.add(table.read().apply(new Reader(row)));
+        }
+
+        void finish() {
+            table.replace().accept(rows);
+        }
+    }
+}
