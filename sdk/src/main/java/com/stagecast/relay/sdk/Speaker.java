@@ -50,7 +50,7 @@ public final class Speaker implements AutoCloseable {
     public void send(byte[] packet, int durationUs, long capturedAtNanoTime) {
         Frame.checkFits(packet, durationUs);
         byte[] copy = packet.clone();
-        loop.post(() -> loop.machine().send(copy, durationUs, ClientLoop.fromNanoTime(capturedAtNanoTime)));
+        loop.post(() -> loop.machine().send(copy, durationUs, capturedAtNanoTime));
     }
 
     @Override

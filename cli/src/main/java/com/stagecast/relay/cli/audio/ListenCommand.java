@@ -8,7 +8,6 @@ import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
-import com.stagecast.relay.sdk.run.ClientLoop;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -66,7 +65,7 @@ public final class ListenCommand implements Callable<Integer> {
         }
         Duration patience = join.patience();
         String token = join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
-        Inbox inbox = new Inbox(spec.commandLine().getErr(), cell, () -> ClientLoop.fromNanoTime(System.nanoTime()));
+        Inbox inbox = new Inbox(spec.commandLine().getErr(), cell, System::nanoTime);
         CompletableFuture<Void> finished = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             interrupted = true;

@@ -15,6 +15,8 @@ final class Gaps {
     /** The last bound of the servers' histogram. A wait that has passed it need not be over to be counted. */
     private static final long ENDLESS_NS = 10 * Timing.SECOND;
 
+    private static final long LOSS_REPORTED_WITHIN_NS = SpeakerState.LOST_AFTER_NS + 2 * SpeakerState.ROLL_CALL_NS;
+
     private final long startedNs;
     private SpeakerState said = SpeakerState.UNKNOWN;
     private long lastSoundNs;
@@ -61,11 +63,23 @@ final class Gaps {
         firstPlayedNs = Math.min(firstPlayedNs, nowNs);
     }
 
-    /** Call it before {@link #onPlayed}, for a frame of the same take as the last one played. */
-    void onNextInTake(Frame last, Frame next, long nowNs) {
-        long spokenNs = (next.sequence() - last.sequence()) * next.durationUs() * 1000L;
-        long silenceNs = Math.max(0, next.captureNs() - last.captureNs() - spokenNs);
-        note(nowNs - lastSoundNs - silenceNs);
+    /**
+     * Call it before {@link #onPlayed}, for a frame under the same grant as the last one played. Within a take, the
+     * sequences show how much of the wait was silence. Between two takes they do not, so the whole wait counts, unless it
+     * was so long that the servers would have reported a lost speaker.
+     */
+    void onNextOfSpeaker(Frame last, Frame next, long nowNs) {
+        long waitNs = nowNs - lastSoundNs;
+        long betweenNs = next.captureNs() - last.captureNs();
+        long frames = next.sequence() - last.sequence();
+        long frameNs = next.durationUs() * 1000L;
+        // A take's first frame may be lost. Then the sequence has jumped further than the time allows.
+        boolean isNewTake = next.startsTake() || frames > (betweenNs + Timing.MAX_AGE_NS) / frameNs;
+        if (!isNewTake) {
+            note(waitNs - Math.max(0, betweenNs - frames * frameNs));
+        } else if (waitNs <= LOSS_REPORTED_WITHIN_NS) {
+            note(waitNs);
+        }
     }
 
     SpeakerState speaker() {

@@ -165,7 +165,9 @@ final class Gate {
             long betweenNs = frame.captureNs() - last.captureNs();
             // A new take's first frame may itself be lost, and then the sequence jumps further than time allows.
             lost += Math.min(skipped, Math.max(0, betweenNs / Math.max(1, frame.durationUs() * 1000L)));
-            gaps.onNextInTake(last, frame, nowNs);
+        }
+        if (last != null && last.grant() == frame.grant()) {
+            gaps.onNextOfSpeaker(last, frame, nowNs);
         }
         gaps.onPlayed(nowNs);
         last = frame;

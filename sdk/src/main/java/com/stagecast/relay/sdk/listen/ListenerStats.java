@@ -14,7 +14,7 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
  * @param rttNs the smoothed round trip to its server, or 0 while it has none
  * @param ageNs at most this long passed between the capture and the play of the last frame
  * @param longestGapNs the longest wait for audio since the first frame, the present one included. The time for which
- *     the speaker was lost counts; the silence of a connected speaker or of a free floor does not
+ *     the speaker was lost or changed encoders counts; the silence of a connected speaker or of a free floor does not
  * @param silentNs the time since the last played frame, whatever the reason, or since the listener was made
  * @param speaker what is known of the speaker now, which gives the reason
  */

@@ -50,7 +50,10 @@ public final class Playout {
         this.reserveNs = reserveNs;
     }
 
-    /** Takes each played frame in turn, and returns when it should start, or {@link #MISSED}. */
+    /**
+     * Takes each played frame in turn, and returns when it should start, or {@link #MISSED}. Both times are on the clock
+     * of {@link Frame#captureNs()}, which for a {@code Listener}'s frames is {@link System#nanoTime()}.
+     */
     public long schedule(Frame frame, long nowNs) {
         long mediaNs = frame.mediaUs() * 1000;
         long durationNs = frame.durationUs() * 1000L;

@@ -36,8 +36,6 @@ public final class ClientLoop<M extends Machine> implements Env {
     /** An event may be waiting for the very thread that closes its client. Android gives an app's main thread 5 s. */
     private static final long LONGEST_CLOSE_MS = 3000;
 
-    private static final long ORIGIN_NS = System.nanoTime() - 1000 * Timing.SECOND;
-
     private final SecureRandom random = new SecureRandom();
     private final Counters counters = new Counters();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -118,14 +116,10 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
     }
 
-    /** Restates a reading of {@link System#nanoTime()} on the clock of {@link #nowNs()}. */
-    public static long fromNanoTime(long nanoTime) {
-        return nanoTime - ORIGIN_NS;
-    }
-
+    /** The application's own clock, so that no time has to be restated as it enters or leaves the SDK. */
     @Override
     public long nowNs() {
-        return fromNanoTime(System.nanoTime());
+        return System.nanoTime();
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class PlayoutTest {
@@ -28,6 +29,14 @@ class PlayoutTest {
 
         assertThat(playout.schedule(cutShort, 10 * MS)).isEqualTo(Playout.MISSED);
         assertThat(playout.concealedNs()).isZero();
+    }
+
+    @Test
+    void schedulesAFreshFrameOnAMachineThatHasBeenUpForYears() {
+        long captureNs = TimeUnit.DAYS.toNanos(3000);
+        Frame frame = new Frame(1, 1, true, 0, 20_000, captureNs, Lane.A, 1, new byte[1]);
+
+        assertThat(playout.schedule(frame, captureNs + 10 * MS)).isEqualTo(captureNs + 70 * MS);
     }
 
     @Test

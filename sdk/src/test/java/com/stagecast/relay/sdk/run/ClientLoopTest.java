@@ -116,6 +116,18 @@ class ClientLoopTest {
         assertThat(loop.<Integer>ask(machine -> machine.mostBetweenTicks)).isOne();
     }
 
+    @Test
+    void datesEverythingOnTheApplicationsClock() throws Exception {
+        ClientLoop<PacedReader> loop = start();
+
+        long beforeNs = System.nanoTime();
+        long readNs = loop.nowNs();
+        long afterNs = System.nanoTime();
+        loop.stopAfter(() -> {});
+
+        assertThat(readNs).isBetween(beforeNs, afterNs);
+    }
+
     private static void inEvent(ClientLoop<?> loop, Consumer<Thread> event) {
         loop.post(() -> loop.aside(() -> event.accept(Thread.currentThread())));
     }

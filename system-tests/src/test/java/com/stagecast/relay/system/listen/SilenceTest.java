@@ -67,6 +67,30 @@ class SilenceTest {
     }
 
     @Test
+    void anEncodersTakeoverInMidSpeechIsAGap() {
+        show.casterProcess.kill();
+        show.run(220);
+        show.connectCaster("caster", SpeakerOptions.DEFAULT);
+        show.run(3000);
+
+        assertThat(phone.speakers).containsExactly(CONNECTED);
+        assertThat(longestGapMs()).isBetween(220L, 300L);
+    }
+
+    @Test
+    void anEncodersTakeoverInALongSilenceIsNoGap() {
+        show.talking = false;
+        show.run(5000);
+        show.connectCaster("caster", SpeakerOptions.DEFAULT);
+        show.run(5000);
+        show.talking = true;
+        show.run(1000);
+
+        assertThat(phone.machine.stats().silentNs()).isLessThan(100 * Timing.MS);
+        assertThat(longestGapMs()).isLessThan(100);
+    }
+
+    @Test
     void aFreeFloorIsNoGap() {
         show.talking = false;
         show.cluster.ok(new Write.RevokeFloor(Show.ROOM));
