@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.install;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
@@ -21,6 +23,8 @@ import java.util.stream.Collectors;
 public final class InstallFiles {
     private static final String SERVICE = "stagecast@.service";
     private static final String SCRIPT = "install.sh";
+private static final String TARGET = "stagecast.target";
+private static final String FILES = "files";
 
     private record Target(List<String> targets, Map<String, String> labels) {}
 
@@ -49,11 +53,12 @@ public final class InstallFiles {
             }
         }
         for (Map.Entry<String, List<NodeConfig>> host : nodesByHost(file).entrySet()) {
-            Path target = folder.resolve(host.getKey()).resolve("stagecast.target");
+            Path target = folder.resolve(host.getKey()).resolve(TARGET);
             SafeFiles.writePublic(target, target(host.getValue()));
-            SafeFiles.writePublic(target.resolveSibling("files"), files(dir, host.getValue(), target));
+            SafeFiles.writePublic(target.resolveSibling(FILES), files(dir, host.getValue(), target));
         }
-        List<Target> targets = file.nodes().stream()
+        deleteFormerHosts(folder, nodesByHost(file).keySet());
+List<Target> targets = file.nodes().stream()
                 .map(node -> new Target(
                         List.of(node.addressOf(NodeConfig.Service.METRICS).toString()),
                         Map.of("instance", node.name())))
@@ -63,7 +68,22 @@ public final class InstallFiles {
                 new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(targets) + "\n");
     }
 
-    private static String target(List<NodeConfig> nodes) {
+    /** A list that is out of date would send its host the wrong nodes' keys. Files that the operator added stay. */
+private static void deleteFormerHosts(Path folder, Set<String> hosts) throws IOException {
+for (Path host : childrenOf(folder)) {
+if (!hosts.contains(host.getFileName().toString()) && Files.exists(host.resolve(TARGET))) {
+Files.deleteIfExists(host.resolve(FILES));
+Files.delete(host.resolve(TARGET));
+if (childrenOf(host).isEmpty()) { Files.delete(host); }
+}
+}
+}
+
+private static List<Path> childrenOf(Path folder) throws IOException {
+try (Stream<Path> children = Files.list(folder)) { return children.toList(); }
+}
+
+private static String target(List<NodeConfig> nodes) {
         return "[Unit]\nDescription=The Stagecast nodes of this host\n"
                 + nodes.stream()
                         .map(node -> "Wants=stagecast@" + node.name() + ".service\n")
