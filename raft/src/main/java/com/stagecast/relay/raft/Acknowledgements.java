@@ -11,12 +11,14 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Has a follower tell its leader just what it has synced. Ratis answers from memory for an entry that it is sent again,
- * or that replaces one, and says nothing of an entry whose first reply was lost.
+ * or that replaces one, and says nothing of an entry whose first reply was lost. It also acknowledges an entry to a leader
+ * whose term has ended while the entry was being written (RATIS-2644).
  */
 final class Acknowledgements {
     private static final Executor SOON = CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS);
@@ -32,6 +34,25 @@ final class Acknowledgements {
 
     /** Takes each of Ratis's replies, in order, before the next request reaches the log. */
     CompletableFuture<AppendEntriesReplyProto> correct(
+            AppendEntriesRequestProto request,
+            CompletableFuture<AppendEntriesReplyProto> reply,
+            RaftServer.Division self) {
+        return onceSynced(request, reply, self.getRaftLog()).thenApply(it -> {
+            long term = self.getInfo().getCurrentTerm();
+            return isSuccess(it) && term > request.getLeaderTerm() ? refusal(it, term) : it;
+        });
+    }
+
+    private static AppendEntriesReplyProto refusal(AppendEntriesReplyProto success, long term) {
+        return success.toBuilder()
+                .setServerReply(success.getServerReply().toBuilder().setSuccess(false))
+                .setResult(AppendResult.NOT_LEADER)
+                .setTerm(term)
+                .setMatchIndex(RaftLog.INVALID_LOG_INDEX)
+                .build();
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> onceSynced(
             AppendEntriesRequestProto request, CompletableFuture<AppendEntriesReplyProto> reply, RaftLog log) {
         if (request.getEntriesCount() == 0) {
             long previous = request.getPreviousLog().getIndex();

@@ -19,6 +19,8 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -37,7 +39,7 @@ final class Checkpoint {
     private final Impairment impairment;
     private final Acknowledgements acknowledgements;
     private final SnapshotIntake intake;
-    /** Ratis lets go of its own lock between checking an append and making it, so a vote could slip in between. */
+    /** Ratis lets go of its own lock between checking an append and making it, so a vote or an election could slip in. */
     private final Object inbound = new Object();
 
     /** The threads that are waiting for a vote, each with its term. Ratis makes new ones for each round. */
@@ -121,6 +123,13 @@ final class Checkpoint {
         }
     }
 
+    /** An election that is forced, unlike one that a timer starts, would not wait for an append that is being taken in. */
+    StartLeaderElectionReplyProto stand(StartLeaderElectionRequestProto request, RaftServer self) throws IOException {
+        synchronized (inbound) {
+            return self.startLeaderElection(request);
+        }
+    }
+
     private void checkVote(RequestVoteRequestProto request) throws IOException {
         TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
         if (!gate.allowsVote(
@@ -140,10 +149,7 @@ final class Checkpoint {
                 TermIndex.valueOf(request.getLeaderTerm(), 0));
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
             synchronized (inbound) {
-                return acknowledgements.correct(
-                        request,
-                        self.appendEntriesAsync(request),
-                        division(self).getRaftLog());
+                return acknowledgements.correct(request, self.appendEntriesAsync(request), division(self));
             }
         }
         // As the member would have answered had it remembered its term. The leader then steps down.

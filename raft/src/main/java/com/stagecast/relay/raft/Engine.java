@@ -51,6 +51,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.LockedElections;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -167,6 +168,7 @@ final class Engine implements AutoCloseable {
                 .setParameters(parameters)
                 .build();
         division = server.getDivision(setup.group().id());
+        LockedElections.install(division);
     }
 
     /** A member that is alone needs no vote, so no gate could keep it from founding a group. Ratis is then told of none. */
@@ -264,14 +266,16 @@ final class Engine implements AutoCloseable {
             return; // Ratis shuts down a candidate that is leaving the group.
         }
         Enfranchisement.grant(division);
-        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(Objects.requireNonNullElse(info().getLeaderId(), server.getId())
-                                .toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
-                                setup.group().id())))
-                .setLeaderLastEntry(TermIndex.valueOf(term, 0).toProto())
-                .build());
+        checkpoint.stand(
+                StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRequestorId(Objects.requireNonNullElse(info().getLeaderId(), server.getId())
+                                        .toByteString())
+                                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                                        setup.group().id())))
+                        .setLeaderLastEntry(TermIndex.valueOf(term, 0).toProto())
+                        .build(),
+                server);
     }
 
     Standing standing() throws IOException {

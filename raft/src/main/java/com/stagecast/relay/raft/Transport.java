@@ -22,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -65,6 +66,7 @@ final class Transport implements ServerFactory {
             case "requestVote" -> checkpoint.vote((RequestVoteRequestProto) arguments[0], server);
             case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0], server);
             case "installSnapshot" -> checkpoint.install((InstallSnapshotRequestProto) arguments[0], server);
+            case "startLeaderElection" -> checkpoint.stand((StartLeaderElectionRequestProto) arguments[0], server);
             default -> method.invoke(server, arguments);
         });
         services = (GrpcServicesImpl) grpc.newRaftServerRpc(inbound);

@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,54 @@ class AcknowledgementsTest {
 
         group.write("afterwards");
         assertThat(group.settledLines()).contains("afterwards");
+    }
+
+    @Test
+    void anEntryIsNotAcknowledgedIfTheTermEndsWhileItIsBeingSynced() throws Exception {
+        TermIndex last = leaveOneFollower();
+        TermIndex next = TermIndex.valueOf(TERM, last.getIndex() + 1);
+        try (PlayedLeader deposed = leader(TERM)) {
+            CompletableFuture<AppendEntriesReplyProto> reply = deposed.append(last, 1);
+            deposed.heartbeat(next);
+
+            deposed.handOver(next);
+            syncs.release();
+
+            assertThat(reply.join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+            assertThat(reply.join().getTerm()).isGreaterThan(TERM);
+            assertThat(reply.join().getMatchIndex()).isNegative();
+        }
+    }
+
+    @Test
+    void aForcedElectionWaitsForAnAppendThatIsBeingTakenIn() throws Exception {
+        TermIndex last = leaveOneFollower();
+        long term = 2644; // No other test has it, and the hook below is shared by all.
+        TermIndex next = TermIndex.valueOf(term, last.getIndex() + 1);
+        Semaphore intake = new Semaphore(0);
+        String hook = "RaftServerImpl.appendEntries";
+        CodeInjectionForTesting.put(hook, (_, _, arguments) -> {
+            if (next.equals(arguments[0])) {
+                intake.acquireUninterruptibly();
+            }
+            return true;
+        });
+        try (PlayedLeader leader = leader(term)) {
+            var _ = leader.append(last, 1);
+            var _ = leader.append(next, 1);
+            TestGroup.await("the second append to be taken in", intake::hasQueuedThreads);
+
+            CompletableFuture<Void> election =
+                    CompletableFuture.runAsync(() -> leader.handOver(next), Thread::startVirtualThread);
+
+            assertIsHeld(election);
+            intake.release();
+            election.join();
+            assertThat(group.status().getFirst().term()).isGreaterThan(term);
+        } finally {
+            CodeInjectionForTesting.remove(hook);
+            intake.release();
+        }
     }
 
     /** Stops all but the first member, whose syncs then wait for permits. Returns the end of its log. */

@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -64,6 +65,15 @@ final class PlayedLeader implements StreamObserver<AppendEntriesReplyProto>, Aut
     /** Returns when the follower has taken in all that was sent, which it does in order. */
     AppendEntriesReplyProto heartbeat(TermIndex previous) {
         return append(previous, 0).join();
+    }
+
+    /** Tells the follower to stand for election at once. */
+    void handOver(TermIndex last) {
+        var _ = RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+                .startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(envelope(0))
+                        .setLeaderLastEntry(last.toProto())
+                        .build());
     }
 
     /** Sends a snapshot of one empty piece. */

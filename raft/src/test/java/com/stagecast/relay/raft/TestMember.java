@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.NetUtils;
 
 /** A running member around a {@link Ledger}, with a disk and a network that can be made to fail. */
@@ -99,6 +100,10 @@ final class TestMember implements Impairment, AutoCloseable {
 
     long historyStart() {
         return env.ask(log::historyStart);
+    }
+
+    RaftServer.Division ratis() throws ReflectiveOperationException {
+        return (RaftServer.Division) Internals.field(Internals.field(member, "running"), "division");
     }
 
     boolean leads() {

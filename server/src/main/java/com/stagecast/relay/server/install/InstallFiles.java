@@ -1,7 +1,5 @@
 package com.stagecast.relay.server.install;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
@@ -17,14 +15,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What puts a cluster on its hosts: systemd units, the list of files that each host gets, and Prometheus's targets. */
 public final class InstallFiles {
     private static final String SERVICE = "stagecast@.service";
     private static final String SCRIPT = "install.sh";
-private static final String TARGET = "stagecast.target";
-private static final String FILES = "files";
+    private static final String TARGET = "stagecast.target";
+    private static final String FILES = "files";
 
     private record Target(List<String> targets, Map<String, String> labels) {}
 
@@ -58,7 +58,7 @@ private static final String FILES = "files";
             SafeFiles.writePublic(target.resolveSibling(FILES), files(dir, host.getValue(), target));
         }
         deleteFormerHosts(folder, nodesByHost(file).keySet());
-List<Target> targets = file.nodes().stream()
+        List<Target> targets = file.nodes().stream()
                 .map(node -> new Target(
                         List.of(node.addressOf(NodeConfig.Service.METRICS).toString()),
                         Map.of("instance", node.name())))
@@ -69,21 +69,25 @@ List<Target> targets = file.nodes().stream()
     }
 
     /** A list that is out of date would send its host the wrong nodes' keys. Files that the operator added stay. */
-private static void deleteFormerHosts(Path folder, Set<String> hosts) throws IOException {
-for (Path host : childrenOf(folder)) {
-if (!hosts.contains(host.getFileName().toString()) && Files.exists(host.resolve(TARGET))) {
-Files.deleteIfExists(host.resolve(FILES));
-Files.delete(host.resolve(TARGET));
-if (childrenOf(host).isEmpty()) { Files.delete(host); }
-}
-}
-}
+    private static void deleteFormerHosts(Path folder, Set<String> hosts) throws IOException {
+        for (Path host : childrenOf(folder)) {
+            if (!hosts.contains(host.getFileName().toString()) && Files.exists(host.resolve(TARGET))) {
+                Files.deleteIfExists(host.resolve(FILES));
+                Files.delete(host.resolve(TARGET));
+                if (childrenOf(host).isEmpty()) {
+                    Files.delete(host);
+                }
+            }
+        }
+    }
 
-private static List<Path> childrenOf(Path folder) throws IOException {
-try (Stream<Path> children = Files.list(folder)) { return children.toList(); }
-}
+    private static List<Path> childrenOf(Path folder) throws IOException {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.toList();
+        }
+    }
 
-private static String target(List<NodeConfig> nodes) {
+    private static String target(List<NodeConfig> nodes) {
         return "[Unit]\nDescription=The Stagecast nodes of this host\n"
                 + nodes.stream()
                         .map(node -> "Wants=stagecast@" + node.name() + ".service\n")

@@ -75,19 +75,22 @@ class InstallTest {
                 .withMessageContaining("already has keys");
     }
 
-@Test
-void aHostThatGetsANameLeavesNoFolderUnderItsAddress() throws IOException {
-ClusterDir dir = ClusterDir.create(folder, plan(3, 1));
-InstallFiles.write(dir);
-Path notes = Files.writeString(folder.resolve("install/192.0.2.2/notes"), "mine");
-Files.writeString(dir.clusterFile(), Files.readString(dir.clusterFile()).replaceAll("address = .192.0.2.([12]):.*", "$0\nhost_names = ['host$1.example']"));
+    @Test
+    void aHostThatGetsANameLeavesNoFolderUnderItsAddress() throws IOException {
+        ClusterDir dir = ClusterDir.create(folder, plan(3, 1));
+        InstallFiles.write(dir);
+        Path notes = Files.writeString(folder.resolve("install/192.0.2.2/notes"), "mine");
+        Files.writeString(
+                dir.clusterFile(),
+                Files.readString(dir.clusterFile())
+                        .replaceAll("address = .192.0.2.([12]):.*", "$0\nhost_names = ['host$1.example']"));
 
-InstallFiles.write(dir);
+        InstallFiles.write(dir);
 
-assertThat(folder.resolve("install/host1.example/files")).exists();
-assertThat(folder.resolve("install/192.0.2.3/files")).exists();
-assertThat(folder.resolve("install/192.0.2.1")).doesNotExist();
-assertThat(folder.resolve("install/192.0.2.2/files")).doesNotExist();
-assertThat(notes).hasContent("mine");
-}
+        assertThat(folder.resolve("install/host1.example/files")).exists();
+        assertThat(folder.resolve("install/192.0.2.3/files")).exists();
+        assertThat(folder.resolve("install/192.0.2.1")).doesNotExist();
+        assertThat(folder.resolve("install/192.0.2.2/files")).doesNotExist();
+        assertThat(notes).hasContent("mine");
+    }
 }
