@@ -8,7 +8,6 @@ import com.stagecast.relay.control.lead.Duty;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
-import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -58,7 +57,6 @@ public final class RoomServer implements Machine, CellRecords {
     private final Stewardship stewardship;
     private final Lookout lookout;
     private final FormerHolders formerHolders;
-    private final TokenFetches tokenFetches;
     private final Map<String, List<At>> replaced = new LinkedHashMap<>();
     private final Map<String, List<At>> contested = new LinkedHashMap<>();
     private long roundAtNs;
@@ -104,7 +102,6 @@ public final class RoomServer implements Machine, CellRecords {
                 lookout,
                 () -> Headroom.of(context, mesh.catalog(), stewardship, directory.weight()));
         formerHolders = new FormerHolders(directory);
-        tokenFetches = new TokenFetches(env);
         upkeep = new Upkeep(
                 directory, mesh.catalog(), committer, lookout, server -> stewardship.isCutOff(VOICE_SERVERS, server));
         mesh.on(Topic.DIRECTORY, this::onMessage);
@@ -226,31 +223,6 @@ public final class RoomServer implements Machine, CellRecords {
     }
 
     @Override
-    public List<At> seated(Question.Seated page) {
-        return directory.listedAfter(page.after(), Question.Seated.PAGE);
-    }
-
-    @Override
-    public void token(Question.Token piece, Consumer<byte[]> done) {
-        Assignment found = assignmentOf(piece.seat());
-        Link server = found == null ? null : mesh.link(found.server(), Role.VOICE);
-        if (server == null) {
-            done.accept(new byte[0]);
-        } else {
-            tokenFetches.ask(server, piece.seat(), piece.from(), done);
-        }
-    }
-
-    @Override
-    public void replace(At seat) {
-        Assignment found = assignmentOf(seat);
-        At above = seat.seat().at(seat.generation() + 1);
-        if (found != null) {
-            found.forEachClaimantBelow(above.generation(), loser -> tellReplaced(loser, above));
-        }
-    }
-
-    @Override
     public void mark(List<At> marks, Consumer<List<Standing>> done) {
         List<At> raised = marks.stream()
                 .filter(mark -> mark.generation() > 0 && mark.generation() < Receipt.GENERATION_LIMIT)
@@ -296,9 +268,7 @@ public final class RoomServer implements Machine, CellRecords {
         if (message instanceof DirectoryMessage.Heartbeat heartbeat) {
             lookout.onHeartbeat(from, heartbeat);
         }
-        if (message instanceof DirectoryMessage.TokenPiece piece) {
-            tokenFetches.onPiece(piece);
-        } else if (log.isLeader()) {
+        if (log.isLeader()) {
             desk.onMessage(from, message);
         }
     }

@@ -56,7 +56,6 @@ public final class Registry implements Machine, Operations {
     private final LostRemovals lostRemovals;
     private final Warden warden;
     private final CellSurvey survey;
-    private final SecondDevices secondDevices;
     private final Rolls rolls;
     private final Diagnoses diagnoses;
     private final Reads reads;
@@ -88,7 +87,6 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
-        secondDevices = new SecondDevices(env, context.tokens(), mesh.catalog(), survey);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
         calls = new Calls(
                 env,
@@ -192,9 +190,6 @@ public final class Registry implements Machine, Operations {
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         next = Math.min(next, enrolment.onTick(now, leading));
-        if (leading) {
-            next = Math.min(next, secondDevices.onTick(now));
-        }
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
@@ -227,7 +222,6 @@ public final class Registry implements Machine, Operations {
             leader = named;
             barrier.reset(leading);
             turnstile.reset();
-            secondDevices.reset();
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);
         }

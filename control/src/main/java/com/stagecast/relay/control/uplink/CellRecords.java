@@ -65,15 +65,6 @@ public interface CellRecords {
     @Nullable
     Seat assignment(long room, String participant);
 
-    /** Answers {@link Question.Seated}. */
-    List<At> seated(Question.Seated page);
-
-    /** Answers {@link Question.Token}. It does not call back if the seat's server is silent. */
-    void token(Question.Token piece, Consumer<byte[]> done);
-
-    /** Has the servers end a seat's sessions, up to this generation, as replaced. */
-    void replace(At seat);
-
     /** Answers {@link Question.Marks} through the log. It does not call back if that fails. */
     void mark(List<At> marks, Consumer<List<Standing>> done);
 }

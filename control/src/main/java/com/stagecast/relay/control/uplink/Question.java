@@ -159,48 +159,6 @@ public sealed interface Question<R> {
         }
     }
 
-    /** Asks for the next listed seats of any room, in {@link Seat#ORDER}. The reply skips the log, and may be stale. */
-    record Seated(Seat after) implements Question<List<Seat.At>> {
-        /** A reply with this many seats may not be the last. */
-        public static final int PAGE = 400;
-
-        @Override
-        public void writeReply(Writer out, List<Seat.At> reply) {
-            out.list(reply, (w, each) -> each.write(w));
-        }
-
-        @Override
-        public List<Seat.At> readReply(Reader in) {
-            return bounded(in.list(Seat.At::read), PAGE, each -> each.seat().participant());
-        }
-    }
-
-    /** Asks for a piece of the token with which a seat was joined. See {@link DirectoryMessage.TokenPiece}. */
-    record Token(Seat.At seat, int from) implements Question<byte[]> {
-        @Override
-        public void writeReply(Writer out, byte[] reply) {
-            out.bytes(reply);
-        }
-
-        @Override
-        public byte[] readReply(Reader in) {
-            return in.bytes();
-        }
-    }
-
-    /** Says that a later join in another cell has replaced a seat. The reply only acknowledges that. */
-    record Replace(Seat.At seat) implements Question<Boolean> {
-        @Override
-        public void writeReply(Writer out, Boolean reply) {
-            out.bool(reply);
-        }
-
-        @Override
-        public Boolean readReply(Reader in) {
-            return in.bool();
-        }
-    }
-
     /** A question that is answered with seats. */
     sealed interface ForSeats extends Question<List<CellRecords.Seat>> {
         @Override
@@ -228,15 +186,6 @@ public sealed interface Question<R> {
             case Servers() -> out.u8(4);
             case Crowds(long after) -> out.u8(6).varint(after);
             case Builds() -> out.u8(20);
-            case Seated(Seat after) -> out.u8(8).varint(after.room()).text(after.participant());
-            case Token(Seat.At seat, int from) -> {
-                seat.write(out.u8(9));
-                yield out.varint(from);
-            }
-            case Replace(Seat.At seat) -> {
-                seat.write(out.u8(10));
-                yield out;
-            }
             case Members() -> out.u8(21);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
             case Marks(long room, List<Seat.At> marks) ->
@@ -254,9 +203,6 @@ public sealed interface Question<R> {
             case 5 -> new Presence(in.varint(), in.varint());
             case 6 -> new Crowds(in.varint());
             case 7 -> new Marks(in.varint(), in.list(Seat.At::read));
-            case 8 -> new Seated(new Seat(in.varint(), in.text()));
-            case 9 -> new Token(Seat.At.read(in), in.count());
-            case 10 -> new Replace(Seat.At.read(in));
             case 20 -> new Builds();
             case 21 -> new Members();
             default -> throw new MalformedException("unknown question");

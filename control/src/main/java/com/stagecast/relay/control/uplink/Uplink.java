@@ -119,12 +119,6 @@ public final class Uplink {
                         find,
                         () -> Stream.ofNullable(records.assignment(find.room(), find.participant()))
                                 .toList());
-            case Question.Seated page -> reply(from, nonce, page, records.seated(page));
-            case Question.Token piece -> records.token(piece, bytes -> reply(from, nonce, piece, bytes));
-            case Question.Replace replace -> {
-                records.replace(replace.seat());
-                reply(from, nonce, replace, true);
-            }
             case Question.Marks marks -> records.mark(marks.marks(), standing -> reply(from, nonce, marks, standing));
         }
     }

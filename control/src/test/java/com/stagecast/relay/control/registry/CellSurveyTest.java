@@ -12,7 +12,6 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
-import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -443,17 +442,6 @@ class CellSurveyTest {
         public Seat assignment(long roomId, String participant) {
             return seats.get(participant);
         }
-
-        @Override
-        public List<At> seated(Question.Seated page) {
-            return List.of();
-        }
-
-        @Override
-        public void token(Question.Token piece, Consumer<byte[]> done) {}
-
-        @Override
-        public void replace(At seat) {}
 
         @Override
         public void catchUp(Runnable done) {

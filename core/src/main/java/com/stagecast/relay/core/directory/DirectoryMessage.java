@@ -21,9 +21,6 @@ public sealed interface DirectoryMessage {
     /** Leaves room in a datagram for the other fields of a message that lists seats. */
     int MAX_SEAT_BYTES = 1150;
 
-    /** A token travels in pieces of this size, and ends with a shorter one. */
-    int TOKEN_PIECE_BYTES = 1000;
-
     /**
      * A cell is named silent while a server's record is further behind than this. So for no longer than this need a server
      * keep the claim of a listener who may have moved to that one.
@@ -77,12 +74,6 @@ public sealed interface DirectoryMessage {
     /** Those of some {@link Covers} whose seat no server holds. */
     record Unheld(List<Seat.At> seats) implements DirectoryMessage {}
 
-    /** Asks for the token with which a seat of this server was joined, from a byte on. Only the registry is told it. */
-    record TokenWanted(long nonce, Seat.At seat, int from) implements DirectoryMessage {}
-
-    /** It is empty if the server lacks the token, or the seat. */
-    record TokenPiece(long nonce, byte[] bytes) implements DirectoryMessage {}
-
     /** Asks a bridge, or the registry, about a voice server that a member does not hear. */
     record Missing(String server) implements DirectoryMessage {}
 
@@ -113,11 +104,6 @@ public sealed interface DirectoryMessage {
             case Moved(List<Seat.At> seats) -> out.u8(12).list(seats, (to, seat) -> seat.write(to));
             case Covers(List<Seat.At> seats) -> out.u8(13).list(seats, (to, seat) -> seat.write(to));
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
-            case TokenWanted(long nonce, Seat.At seat, int from) -> {
-                seat.write(out.u8(15).u64(nonce));
-                yield out.varint(from);
-            }
-            case TokenPiece(long nonce, byte[] bytes) -> out.u8(16).u64(nonce).bytes(bytes);
             case Missing(String server) -> out.u8(9).text(server);
             case Sighting(String server, boolean seen) ->
                 out.u8(10).text(server).bool(seen);
@@ -140,8 +126,6 @@ public sealed interface DirectoryMessage {
             case 12 -> new Moved(in.list(Seat.At::read));
             case 13 -> new Covers(in.list(Seat.At::read));
             case 14 -> new Unheld(in.list(Seat.At::read));
-            case 15 -> new TokenWanted(in.u64(), Seat.At.read(in), in.count());
-            case 16 -> new TokenPiece(in.u64(), in.bytes());
             default -> throw new MalformedException("unknown directory message");
         };
     }

@@ -38,12 +38,6 @@ public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom)
         }
     }
 
-    /** What a token comes to with any cell's receipt, which excuses its age or its key's retirement, but no forgery. */
-    public static Bearer signedByBackend(Tokens tokens, String token, long wallMs) {
-        boolean isSigned = tokens.accepts(token, wallMs) || tokens.wasSignedByRetiredKey(token, wallMs);
-        return isSigned ? new Bearer(stated(token, wallMs), false, 0) : NOBODY;
-    }
-
     /** Whether it may enter, in this role. */
     public Verdict judge(Catalog catalog, Claims.Access wanted) {
         if (resumedRoom != 0 && catalog.room(resumedRoom) == null) {

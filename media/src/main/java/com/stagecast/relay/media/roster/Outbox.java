@@ -13,7 +13,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -88,9 +87,6 @@ final class Outbox {
 
         void onUnheld(Seat.At covered);
 
-        /** See {@link Claim.Holder#token}. */
-        byte[] token(Seat.At seat);
-
         /** Whoever moved to another server of the cell before this time is on record there. */
         void onAllRecorded(long upToNs);
     }
@@ -142,7 +138,6 @@ final class Outbox {
             case DirectoryMessage.Contested(List<Seat.At> bids) -> bids.forEach(seats::onContested);
             case DirectoryMessage.Moved(List<Seat.At> moved) -> moved.forEach(seats::onMoved);
             case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(seats::onUnheld);
-            case DirectoryMessage.TokenWanted wanted -> from.send(piece(wanted).write(out));
             default -> env.counters().dropped("stale_directory_message").increment();
         }
     }
@@ -181,13 +176,6 @@ final class Outbox {
         }
         long next = Math.min(heartbeatAtNs, maySend() ? batchAtNs : Long.MAX_VALUE);
         return unanswered.isEmpty() ? next : Math.min(next, resendAtNs);
-    }
-
-    private DirectoryMessage piece(DirectoryMessage.TokenWanted wanted) {
-        byte[] token = seats.token(wanted.seat());
-        int from = Math.min(wanted.from(), token.length);
-        int to = Math.min(from + DirectoryMessage.TOKEN_PIECE_BYTES, token.length);
-        return new DirectoryMessage.TokenPiece(wanted.nonce(), Arrays.copyOfRange(token, from, to));
     }
 
     private long recordedNs(long now) {

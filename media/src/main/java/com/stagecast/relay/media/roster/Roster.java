@@ -106,15 +106,6 @@ public final class Roster {
             }
 
             @Override
-            public byte[] token(Seat.At seat) {
-                return claims.on(seat.seat()).stream()
-                        .filter(claim -> claim.state == Claim.State.HELD && claim.generation == seat.generation())
-                        .map(claim -> claim.holder.token())
-                        .findFirst()
-                        .orElse(new byte[0]);
-            }
-
-            @Override
             public void onAllRecorded(long upToNs) {
                 releaseLeftBefore(upToNs);
             }

@@ -131,19 +131,6 @@ class AssignmentTest {
         assertThat(show.seat(10, ONE)).allMatch(fan -> fan.seat().cell().equals(ONE));
     }
 
-    @Test
-    void replacesADeviceInAnotherCell() {
-        Show show = new Show(Scale.of(2, 2, 100), 1);
-        Fan older = show.seat(1, ONE).getFirst();
-        show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
-        show.runFor(15 * SECOND);
-
-        assertThat(show.cluster.ok(new Read.GetCounts(ROOM)).listeners())
-                .as("one participant, one seat")
-                .isOne();
-        assertThat(older.machine.cause()).isEqualTo(Cause.REPLACED);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void givesTheSeatToTheLaterDeviceEvenIfTheEarlierMetAFastClock(boolean everyClock) {
