@@ -6,6 +6,7 @@ import com.stagecast.relay.edge.http.AnyOrigin;
 import com.stagecast.relay.edge.http.RoomPage;
 import com.stagecast.relay.edge.http.Signalling;
 import com.stagecast.relay.edge.http.Signposts;
+import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.ingest.Ingest;
 import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.edge.ingest.Ports;
@@ -62,7 +63,8 @@ public final class Edge implements Signalling.Openers {
         resources = new Resources(env, context.self().name());
         Timers timers = new Timers(env);
         Relay relay = new Relay(List.of(config.ownVoice()), context.identity().trust());
-        ingest = new Ingest(env, voice.receipts(), voice.mesh().catalog(), relay, ports, timers);
+        ingest = new Ingest(
+                env, context.self().name(), voice.receipts(), voice.mesh().catalog(), relay, ports, timers);
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);
@@ -98,7 +100,7 @@ public final class Edge implements Signalling.Openers {
         new Signalling(this, context.env()::post, doorman, resources, signposts).addTo(new AnyOrigin(routes));
         RoomPage.addTo(routes);
         new Sockets(context, voice, signposts, httpCounters)
-                .addTo(routes, doorman, ingest, resources, config.ownVoice());
+                .addTo(routes, doorman, this::speak, resources, config.ownVoice());
         return routes;
     }
 
@@ -113,10 +115,15 @@ public final class Edge implements Signalling.Openers {
     }
 
     @Override
-    public void publish(String token, Description offer, Client client) {
+    public void publish(String token, Description offer, Declaration declared, Client client) {
         Address self = context.self().address();
         Counters counters = context.env().counters();
-        ingest.open(token, 0, client, source -> Whip.accept(source, webRtc, self, offer, counters, client));
+        ingest.open(token, 0, declared, client, source -> Whip.accept(source, webRtc, self, offer, counters, client));
+    }
+
+    /** Opens the source of a speaker on a WebSocket. */
+    public void speak(String token, Declaration declared, Client client) {
+        ingest.open(token, 0, declared, client, source -> client.onOpened(source, ""));
     }
 
     @Override

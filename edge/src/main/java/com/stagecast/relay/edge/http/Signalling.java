@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.sdp.SdpException;
 import com.stagecast.relay.edge.session.Client;
@@ -31,7 +32,7 @@ public final class Signalling {
         void play(String token, Description offer, Client client);
 
         /** WHIP. */
-        void publish(String token, Description offer, Client client);
+        void publish(String token, Description offer, Declaration declared, Client client);
 
         boolean takesRtp();
 
@@ -100,14 +101,24 @@ public final class Signalling {
             }
             return listens
                     ? open(request, true, offer.iceFragment(), (token, client) -> openers.play(token, offer, client))
-                    : open(
-                            request,
-                            false,
-                            offer.iceFragment(),
-                            (token, client) -> openers.publish(token, offer, client));
+                    : publish(request, offer);
         } catch (SdpException e) {
             return Response.text(400, e.getMessage() + "\n").now();
         }
+    }
+
+    private CompletionStage<Response> publish(Request request, Description offer) {
+        Declaration declared;
+        try {
+            declared = Declaration.of(request);
+        } catch (IllegalArgumentException e) {
+            return Response.text(400, e.getMessage() + "\n").now();
+        }
+        return open(
+                request,
+                false,
+                offer.iceFragment(),
+                (token, client) -> openers.publish(token, offer, declared, client));
     }
 
     private CompletionStage<Response> onRtp(Request request) {

@@ -35,6 +35,7 @@ public final class Ingest {
     private static final long CONNECT_NS = 4 * Timing.SECOND;
 
     private final Env env;
+    private final String node;
     private final Receipts receipts;
     private final Catalog catalog;
     private final Relay relay;
@@ -43,8 +44,9 @@ public final class Ingest {
     private final List<Source> sources = new ArrayList<>();
     private int checking;
 
-    public Ingest(Env env, Receipts receipts, Catalog catalog, Relay relay, Ports ports, Timers timers) {
+    public Ingest(Env env, String node, Receipts receipts, Catalog catalog, Relay relay, Ports ports, Timers timers) {
         this.env = env;
+        this.node = node;
         this.receipts = receipts;
         this.catalog = catalog;
         this.relay = relay;
@@ -58,7 +60,7 @@ public final class Ingest {
      * @param shown a {@link Credential}
      * @param twins a number that all sources of the same packets share, or 0
      */
-    public void open(String shown, long twins, Client client, Consumer<Source> ready) {
+    public void open(String shown, long twins, Declaration declared, Client client, Consumer<Source> ready) {
         if (checking >= MAX_CHECKING || sources.size() >= MAX_SPEAKERS) {
             client.onEnded(Reason.OVERLOADED, RETRY_MS);
             return;
@@ -75,7 +77,7 @@ public final class Ingest {
                     String speaker = claims.participant();
                     Source.Owner owner = new Source.Owner(
                             room, speaker, client, done -> receipts.sign(room, speaker, 0, checked.token(), done));
-                    connect(credential, new SpeakerOptions(twins, true), owner, ready);
+                    connect(credential, declared.options(twins, node), owner, ready);
                 }
             }
         });

@@ -148,7 +148,7 @@ public final class RtpPort implements Machine {
     /** Takes packets with this SSRC as the token's speaker. An SSRC that is somebody else's gives {@code REPLACED}. */
     public void register(int ssrc, String token, Client client) {
         Caller caller = new Caller(client);
-        ingest.open(token, twinsOf(ssrc), caller, source -> {
+        ingest.open(token, twinsOf(ssrc), Declaration.NONE, caller, source -> {
             Input former = bySsrc.get(ssrc);
             if (former != null && !former.source.isSameSpeaker(source)) {
                 source.end(Reason.REPLACED, 0);
@@ -165,7 +165,7 @@ public final class RtpPort implements Machine {
      */
     void restore(int ssrc, String token, BooleanSupplier withdrawn, Client client) {
         Caller caller = new Caller(client);
-        ingest.open(token, twinsOf(ssrc), caller, source -> {
+        ingest.open(token, twinsOf(ssrc), Declaration.NONE, caller, source -> {
             if (withdrawn.getAsBoolean() || bySsrc.containsKey(ssrc)) {
                 source.end(Reason.UNAVAILABLE, 0);
             } else {

@@ -33,8 +33,6 @@ public final class Source implements Session, SpeakerEvents {
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private long unheardAtNs = Long.MAX_VALUE; // for RTP, which has a way of its own
-    private long lateSinceNs;
-    private long lateUntilNs = Long.MIN_VALUE;
     private boolean stalled;
     private boolean hasLane;
     private boolean onAir;
@@ -71,23 +69,15 @@ public final class Source implements Session, SpeakerEvents {
         if (durationUs == 0) {
             return;
         }
-        boolean tooOld = captureNs <= env.nowNs() - Timing.MAX_AGE_NS;
-        noteAge(tooOld);
-        if (tooOld) { // the brokers would drop it, and yet keep a backup waiting for it
+        boolean wasUnheard = isUnheard();
+        stalled = false;
+        if (captureNs <= env.nowNs() - Timing.MAX_AGE_NS) {
+            speaker.skipExpired(); // the brokers would drop it, and yet keep a backup waiting for it
             env.counters().dropped("ingest_too_old").increment();
         } else {
             count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs())));
         }
-    }
-
-    /** A client that dates its packets may send none, and is on air all the same. */
-    private void noteAge(boolean tooOld) {
-        long nowNs = env.nowNs();
-        boolean wasUnheard = isUnheard();
-        stalled = false;
-        lateSinceNs = nowNs < lateUntilNs ? lateSinceNs : nowNs;
-        lateUntilNs = tooOld ? nowNs + UNHEARD_NS : Long.MIN_VALUE;
-        if (wasUnheard && !isUnheard()) {
+        if (wasUnheard != isUnheard()) {
             owner.client().onChanged();
         }
     }
@@ -118,7 +108,7 @@ public final class Source implements Session, SpeakerEvents {
             }
             if (waited != stream.isWaiting()) {
                 onFloor(speaker.grant());
-            } else if (wasUnheard) {
+            } else if (wasUnheard != isUnheard()) {
                 owner.client().onChanged();
             }
         } else {
@@ -179,12 +169,12 @@ public final class Source implements Session, SpeakerEvents {
     public Status status() {
         boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
         boolean reachesRoom = hasLane && onAir && !isUnheard();
-        return Status.ofSpeaker(owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding);
+        return Status.ofSpeaker(
+                owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding, speaker.isLate());
     }
 
     private boolean isUnheard() {
-        long nowNs = env.nowNs();
-        return stalled || nowNs >= unheardAtNs || (nowNs < lateUntilNs && nowNs - lateSinceNs >= UNHEARD_NS);
+        return stalled || env.nowNs() >= unheardAtNs || speaker.isLate();
     }
 
     @Override

@@ -32,6 +32,7 @@ public interface Session {
      *     a standby
      * @param onAir whether the brokers take this session's audio
      * @param yielding whether its participant has the floor, and is heard from another source
+     * @param late whether its audio comes so late that listeners may not hear it
      */
     record Status(
             long room,
@@ -40,13 +41,15 @@ public interface Session {
             boolean hasStandby,
             boolean mustMove,
             boolean onAir,
-            boolean yielding) {
+            boolean yielding,
+            boolean late) {
         public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
-            return new Status(room, participant, ageNs, standby, move, false, false);
+            return new Status(room, participant, ageNs, standby, move, false, false, false);
         }
 
-        public static Status ofSpeaker(long room, String participant, boolean move, boolean onAir, boolean yielding) {
-            return new Status(room, participant, 0, false, move, onAir, yielding);
+        public static Status ofSpeaker(
+                long room, String participant, boolean move, boolean onAir, boolean yielding, boolean late) {
+            return new Status(room, participant, 0, false, move, onAir, yielding, late);
         }
     }
 }

@@ -3,7 +3,8 @@ package com.stagecast.relay.edge.socket;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.http.Signposts;
-import com.stagecast.relay.edge.ingest.Ingest;
+import com.stagecast.relay.edge.ingest.Declaration;
+import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.socket.Tunnel.Destination;
@@ -30,6 +31,11 @@ public final class Sockets {
 
     private final Map<EventExecutor, Seconds> seconds = new ConcurrentHashMap<>();
 
+    /** Opens a speaker's source. */
+    public interface Speaking {
+        void open(String token, Declaration declared, Client client);
+    }
+
     public Sockets(NodeContext context, VoiceServer voice, Signposts signposts, Counters httpCounters) {
         this.env = context.env();
         this.self = context.self();
@@ -38,16 +44,11 @@ public final class Sockets {
         this.httpCounters = httpCounters;
     }
 
-    public void addTo(Routes routes, Doorman doorman, Ingest ingest, Resources resources, Address ownVoice) {
+    public void addTo(Routes routes, Doorman doorman, Speaking speaker, Resources resources, Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
         routes.webSocket("/v1/listen", request -> showingAToken(doorman, request, listeners::seat));
         routes.webSocket("/v1/standby", _ -> new BrowserSocket(this, listeners::standBy));
-        routes.webSocket(
-                "/v1/speak",
-                request -> showingAToken(
-                        doorman,
-                        request,
-                        (token, _, client) -> ingest.open(token, 0, client, source -> client.onOpened(source, ""))));
+        routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
         routes.webSocket(
@@ -56,6 +57,11 @@ public final class Sockets {
                         this,
                         CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post),
                         request.query("where") == null ? "" : "@" + self.address()));
+    }
+
+    private BrowserSocket speaking(Doorman doorman, Speaking speaker, Request request) {
+        Declaration declared = Declaration.of(request);
+        return showingAToken(doorman, request, (token, _, client) -> speaker.open(token, declared, client));
     }
 
     private BrowserSocket showingAToken(Doorman doorman, Request request, BrowserSocket.Opener opener) {

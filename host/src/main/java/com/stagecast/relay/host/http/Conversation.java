@@ -136,7 +136,14 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
             case Routes.Plain plain -> answer(context, handle(plain.handler(), request));
             case Routes.Upgrade upgrade -> {
                 if (message.headers().containsValue("Upgrade", "websocket", true)) {
-                    upgrade(context, message, upgrade.opener().apply(request));
+                    try {
+                        upgrade(context, message, upgrade.opener().apply(request));
+                    } catch (IllegalArgumentException e) {
+                        answer(
+                                context,
+                                routes.error(400, String.valueOf(e.getMessage()))
+                                        .now());
+                    }
                 } else {
                     answer(
                             context,

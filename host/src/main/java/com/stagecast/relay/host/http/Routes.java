@@ -42,7 +42,8 @@ public final class Routes {
 
     /**
      * Upgrades requests to WebSockets. The opener's handler is added to the channel after the handshake, and reads
-     * whole messages as Netty's {@code WebSocketFrame}s; pings and closes are answered for it.
+     * whole messages as Netty's {@code WebSocketFrame}s; pings and closes are answered for it. An opener refuses a
+     * request with 400 by throwing {@link IllegalArgumentException}.
      */
     public Routes webSocket(String pattern, Function<Request, ChannelHandler> opener) {
         routes.add(new Route("GET", segments(pattern), new Upgrade(opener)));

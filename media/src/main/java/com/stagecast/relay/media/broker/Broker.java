@@ -55,8 +55,10 @@ public final class Broker implements Machine {
         bridges = new Publisher(
                 env, mesh.catalog(), numbering.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
         Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
-        speakers = new Speakers(context, mesh, lease, airtime, numbering, triage, bridges.homecoming(), this::admit);
-        census = new CensusTaker(mesh, speakers);
+        Microphones microphones = new Microphones(mesh.catalog(), numbering);
+        speakers = new Speakers(
+                context, mesh, lease, airtime, numbering, microphones, triage, bridges.homecoming(), this::admit);
+        census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
         mesh.on(Topic.STREAM, bridges::onMessage);
@@ -82,7 +84,7 @@ public final class Broker implements Machine {
         witness.onTick();
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
-            census.call(env.nowNs(), bridges::vouchForSpeaker);
+            census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
         return Math.min(nextNs, numbering.onTick());

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -17,14 +18,16 @@ final class CensusTaker {
     private static final int WAITING_PER_CALL = 1000;
 
     private final Mesh mesh;
-    private final Speakers speakers;
+    private final Airtime airtime;
+    private final Microphones microphones;
     private final Set<String> nodes = new LinkedHashSet<>();
     private long calls;
     private long calledNs;
 
-    CensusTaker(Mesh mesh, Speakers speakers) {
+    CensusTaker(Mesh mesh, Airtime airtime, Microphones microphones) {
         this.mesh = mesh;
-        this.speakers = speakers;
+        this.airtime = airtime;
+        this.microphones = microphones;
     }
 
     void onMessage(Link from, Reader in) {
@@ -50,12 +53,17 @@ final class CensusTaker {
         });
     }
 
-    void call(long nowNs, LongConsumer holderIsHere) {
-        int longestWait = 1 + speakers.connections() / WAITING_PER_CALL;
+    void call(long nowNs, int connections, LongConsumer holderIsHere) {
+        int longestWait = 1 + connections / WAITING_PER_CALL;
         Census roll = new Census(mesh.links(Role.REGISTRY), ++calls, longestWait);
         nodes.forEach(roll::node);
         nodes.clear();
-        speakers.forEachMicrophone((microphone, holds) -> {
+        microphones.forEach(microphone -> {
+            Room room = mesh.catalog().room(microphone.room);
+            if (room == null) {
+                return;
+            }
+            boolean holds = microphone.speaker.equals(airtime.speakerOf(room));
             // A muted encoder's frames are far enough apart for its edge to pass for idle between them.
             boolean spoke = microphone.highest() != microphone.highestAtRoll;
             microphone.highestAtRoll = microphone.highest();

@@ -6,7 +6,9 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,12 @@ final class Connection {
     /** An edge hands its pass on to a browser only now and then, so it must be new whenever that is. */
     private static final long HANDED_ON_PASS_MS = 1000;
 
+    /** A source that has sent nothing for this long, not even a ping, no longer keeps another out. */
+    static final long DEAD_AFTER_NS = 300 * Timing.MS;
+
+    /** A main source that took the air back sooner could cost a gap each time that its link fails again. */
+    private static final long STEADY_AFTER_NS = 2 * Timing.SECOND;
+
     final Session session;
     final Claims claims;
     final SpeakMessage.Hello hello;
@@ -29,7 +37,7 @@ final class Connection {
     final long openedNs;
     final PeerClock clock = new PeerClock();
     long heardNs;
-    boolean idle;
+    Supply supply;
     boolean rests;
     boolean defers;
 
@@ -42,6 +50,7 @@ final class Connection {
     private long trialAskedNs;
     private @Nullable SpeakerPass pass;
     private boolean sureOfRoom;
+    private long falteredNs;
 
     Connection(Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone, long nowNs) {
         this.session = session;
@@ -49,10 +58,32 @@ final class Connection {
         this.hello = hello;
         defers = hello.yields() && hello.defers();
         mayBeReplaced = !hello.yields() && hello.defers();
-        idle = defers || (hello.yields() && hello.base() == 0); // until its first ping
+        boolean idle = defers || (hello.yields() && hello.base() == 0);
+        supply = idle ? Supply.IDLE : Supply.IN_TIME; // until its first ping
         this.microphone = microphone;
         openedNs = nowNs;
         heardNs = nowNs;
+        falteredNs = nowNs;
+    }
+
+    void onHeard(long nowNs) {
+        falteredNs = isInTime(nowNs) ? falteredNs : nowNs;
+        heardNs = nowNs;
+    }
+
+    boolean isAlive(long nowNs) {
+        return nowNs - heardNs < DEAD_AFTER_NS + (rests ? SpeakMessage.Ping.REST_NS : 0);
+    }
+
+    boolean isInTime(long nowNs) {
+        return supply == Supply.IN_TIME && isAlive(nowNs);
+    }
+
+    /** Whether this is an app's main source, well for long enough, and the other its backup. */
+    boolean takesBackFrom(Connection other, long nowNs) {
+        Origin own = hello.origin();
+        Origin its = other.hello.origin();
+        return own.isSameApp(its) && its.backup() && !own.backup() && nowNs - falteredNs >= STEADY_AFTER_NS;
     }
 
     /**
@@ -69,7 +100,7 @@ final class Connection {
     }
 
     void onPing(SpeakMessage.Ping ping) {
-        idle = hello.yields() && ping.idle();
+        supply = hello.yields() ? ping.supply() : Supply.IN_TIME;
         defers = hello.yields() && ping.defers();
         mayBeReplaced = !hello.yields() && ping.defers();
         rests = ping.rests();

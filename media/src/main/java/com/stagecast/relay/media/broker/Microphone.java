@@ -3,7 +3,8 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.fence.Application;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
-import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -16,9 +17,6 @@ import java.util.List;
  * new one numbers its frames from a base above everything before it, so a listener's mark never has to go back.
  */
 final class Microphone {
-    /** A source that has sent nothing for this long, not even a ping, no longer keeps another out. */
-    private static final long DEAD_AFTER_NS = 300 * Timing.MS;
-
     final long room;
     final String speaker;
     final List<Connection> connections = new ArrayList<>();
@@ -46,6 +44,10 @@ final class Microphone {
     private boolean hasSource;
     private long source;
     private long base;
+    private Origin origin = Origin.DIRECT;
+
+    /** When the live source last said that it had audio in time. */
+    private long inTimeNs;
 
     /** Whether {@link #highest} says how far the live source has counted, which a newcomer to it goes by. */
     private boolean knowsCount;
@@ -94,6 +96,8 @@ final class Microphone {
             base = numbering.baseAbove(Math.max(base, highest()));
         }
         base = Math.max(base, itsBase);
+        origin = connection.hello.origin();
+        inTimeNs = connection.isInTime(nowNs) ? nowNs : inTimeNs;
         if (!connection.hello.yields()) {
             if (itsBase == 0 || source != application.source()) {
                 applicationBeganIn = itsBase == 0 ? numbering.tenure(room) : Filing.NO_TENURE;
@@ -116,7 +120,10 @@ final class Microphone {
     boolean isKeptOut(Connection claimant, long nowNs) {
         return !isLive(claimant)
                 && (wasReplaced(claimant)
-                        || connections.stream().anyMatch(each -> isLive(each) && keepsOut(each, claimant, nowNs)));
+                        || connections.stream()
+                                .anyMatch(each -> isLive(each)
+                                        ? keepsOut(each, claimant, nowNs)
+                                        : hasFirstClaim(each, claimant, nowNs)));
     }
 
     /** That holds while its successor is away. A higher base says that the other broker saw them in the other order. */
@@ -136,10 +143,23 @@ final class Microphone {
         if (!claimant.hello.yields()) {
             return !holder.hello.yields() && claimant.shownBase != 0 && !isNewer;
         }
-        if (!isLiveAndHeard(holder, nowNs)) {
+        if (!holder.isAlive(nowNs)) {
             return false;
         }
-        return holder.idle != claimant.idle ? claimant.idle : !holder.hello.yields() || !isNewer;
+        if (holder.supply != claimant.supply) {
+            return holder.supply.compareTo(claimant.supply) > 0;
+        }
+        return !holder.hello.yields() || !(isNewer || claimant.takesBackFrom(holder, nowNs));
+    }
+
+    /** When a source fails, another of its app has a moment to take over before a stranger may. */
+    private boolean hasFirstClaim(Connection sibling, Connection claimant, long nowNs) {
+        return nowNs - inTimeNs < 2 * Connection.DEAD_AFTER_NS
+                && origin.isSameApp(sibling.hello.origin())
+                && !origin.isSameApp(claimant.hello.origin())
+                && claimant.shownBase <= base
+                && claimant.hello.yields()
+                && sibling.isInTime(nowNs);
     }
 
     /** The connection to give up for one more: that which has been silent for longest, and the live one last. */
@@ -159,17 +179,13 @@ final class Microphone {
 
     /** An idle source is an edge whose encoder sends nothing, which is no sign of the speaker. */
     boolean isAttended(long nowNs) {
-        return connections.stream().anyMatch(each -> isLiveAndHeard(each, nowNs) && !each.idle);
+        return connections.stream().anyMatch(each -> isLive(each) && each.isAlive(nowNs) && each.supply != Supply.IDLE);
     }
 
     /** A broker that is short of CPU may call the roll before it has read the latest pings. */
     boolean wasAttendedSince(long sinceNs) {
-        return connections.stream().anyMatch(each -> isLive(each) && !each.idle && each.heardNs > sinceNs);
-    }
-
-    private boolean isLiveAndHeard(Connection connection, long nowNs) {
-        long deadAfterNs = DEAD_AFTER_NS + (connection.rests ? SpeakMessage.Ping.REST_NS : 0);
-        return isLive(connection) && nowNs - connection.heardNs < deadAfterNs;
+        return connections.stream()
+                .anyMatch(each -> isLive(each) && each.supply != Supply.IDLE && each.heardNs > sinceNs);
     }
 
     boolean isLive(Connection connection) {

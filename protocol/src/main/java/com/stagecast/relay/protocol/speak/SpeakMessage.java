@@ -46,15 +46,23 @@ public enum SpeakMessage {
      * @param base as in {@link Ping}
      * @param defers as in {@link Ping}
      * @param tokenBytes the length of a token that follows in pieces, in place of {@code token}; otherwise 0
+     * @param origin absent from the hello of a speaker that reaches the brokers itself
      */
     public record Hello(
-            String token, byte[] pass, long source, boolean yields, long base, boolean defers, int tokenBytes) {
+            String token,
+            byte[] pass,
+            long source,
+            boolean yields,
+            long base,
+            boolean defers,
+            int tokenBytes,
+            Origin origin) {
         public Hello(String token, byte[] pass, long source, boolean yields, long base) {
-            this(token, pass, source, yields, base, false, 0);
+            this(token, pass, source, yields, base, false, 0, Origin.DIRECT);
         }
 
         public Hello withToken(String whole) {
-            return new Hello(whole, pass, source, yields, base, defers, 0);
+            return new Hello(whole, pass, source, yields, base, defers, 0, origin);
         }
 
         public byte[] toBytes() {
@@ -66,6 +74,7 @@ public enum SpeakMessage {
                     .varint(base)
                     .bool(defers)
                     .varint(tokenBytes)
+                    .raw(origin.toBytes())
                     .toBytes();
         }
 
@@ -77,7 +86,8 @@ public enum SpeakMessage {
                     in.bool(),
                     in.varint(),
                     in.remaining() > 0 && in.bool(),
-                    in.remaining() > 0 ? in.count() : 0);
+                    in.remaining() > 0 ? in.count() : 0,
+                    Origin.read(in));
         }
     }
 
@@ -85,33 +95,34 @@ public enum SpeakMessage {
      * Keeps the session.
      *
      * @param base the highest that any broker has given this source, or 0
-     * @param idle whether this is a yielding source with no audio to send, which keeps no other source out
+     * @param supply never {@link Supply#IDLE} for a source that does not yield
      * @param rests whether the next may be {@link #REST_NS} away, as a status has allowed
      * @param defers whether this is a yielding source that must not go live yet, for the other broker may hear a live one
      */
-    public record Ping(long base, boolean idle, boolean rests, boolean defers) {
+    public record Ping(long base, Supply supply, boolean rests, boolean defers) {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 120;
 
-        public Ping(long base, boolean idle, boolean rests) {
-            this(base, idle, rests, false);
-        }
-
         public Writer write(Writer out) {
             return PING.start(out)
                     .varint(base)
-                    .bool(idle)
+                    .bool(supply == Supply.IDLE)
                     .bool(rests)
                     .bool(defers)
+                    .bool(supply == Supply.LATE)
                     .padTo(BYTES);
         }
 
         public static Ping read(Reader in) {
-            Ping ping = new Ping(in.varint(), in.bool(), in.bool(), in.bool());
+            long base = in.varint();
+            boolean idle = in.bool();
+            boolean rests = in.bool();
+            boolean defers = in.bool();
+            Supply audio = in.bool() ? Supply.LATE : Supply.IN_TIME;
             in.skip(BYTES - in.position());
-            return ping;
+            return new Ping(base, idle ? Supply.IDLE : audio, rests, defers);
         }
     }
 
@@ -158,7 +169,6 @@ public enum SpeakMessage {
                     .bool(leased);
         }
 
-        /** An older broker's ends anywhere after the pass. */
         public static Status read(Reader in) {
             return new Status(
                     in.u64(),
@@ -169,11 +179,11 @@ public enum SpeakMessage {
                     optional(in),
                     optional(in),
                     in.bytes(),
-                    in.remaining() > 0 && in.bool(),
-                    in.remaining() > 0 ? in.varint() : 0,
-                    in.remaining() > 0 && in.bool(),
-                    in.remaining() > 0 ? in.varint() : 0,
-                    in.remaining() == 0 || in.bool());
+                    in.bool(),
+                    in.varint(),
+                    in.bool(),
+                    in.varint(),
+                    in.bool());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

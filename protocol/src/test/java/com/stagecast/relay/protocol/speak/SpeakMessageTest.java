@@ -8,14 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class SpeakMessageTest {
     @Test
-    void aStatusOfAnOlderBrokerLetsASpeakerSpeak() {
-        Writer older = new Writer().u64(1).varint(9).varint(7).varint(1000).varint(0);
-        older.bool(false).bool(false).bytes(new byte[0]).bool(false);
+    void aHelloWithoutTheOptionalFieldsIsThatOfADirectSpeaker() {
+        Writer body =
+                new Writer().text("token").bytes(new byte[0]).u64(7).bool(false).varint(0);
 
-        SpeakMessage.Status status = SpeakMessage.Status.read(new Reader(older.toBytes()));
+        assertThat(SpeakMessage.Hello.read(new Reader(body.toBytes())).origin()).isEqualTo(Origin.DIRECT);
+    }
 
-        assertThat(status.grant()).isEqualTo(7);
-        assertThat(status.keptOut()).isFalse();
-        assertThat(status.leased()).isTrue();
+    @Test
+    void aPingThatSaysNothingOfLatenessIsInTime() {
+        Writer body = new Writer().varint(9).bool(false).bool(false).padTo(SpeakMessage.Ping.BYTES);
+
+        assertThat(SpeakMessage.Ping.read(new Reader(body.toBytes())).supply()).isEqualTo(Supply.IN_TIME);
     }
 }

@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -73,14 +74,14 @@ final class BrokerLine {
     }
 
     /** For each regular turn to ping. A quiet speaker that the broker lets rest skips most of them. */
-    void ping(Writer out, long base, boolean idle, boolean defers, boolean quiet) {
+    void ping(Writer out, long base, Supply supply, boolean defers, boolean quiet) {
         long nowNs = env.nowNs();
         boolean rested = rests;
         rests = quiet && mayRest;
         if (!rested || !rests || !answered || nowNs - pingedNs >= SpeakMessage.Ping.REST_NS) {
             pingedNs = nowNs;
             answered = false;
-            send(new SpeakMessage.Ping(base, idle, rests, defers).write(out));
+            send(new SpeakMessage.Ping(base, supply, rests, defers).write(out));
         }
     }
 

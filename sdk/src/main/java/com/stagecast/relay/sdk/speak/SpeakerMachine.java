@@ -3,7 +3,10 @@ package com.stagecast.relay.sdk.speak;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.speak.Lateness;
+import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -49,12 +52,14 @@ public final class SpeakerMachine implements Machine {
     private final boolean yields;
     private final Place place;
     private final RecentFrames recent = new RecentFrames();
+    private final Lateness lateness = new Lateness();
     private final Writer out = new Writer();
     private byte[] pass = new byte[0];
     private long room;
     private long version;
     private long grant;
-    private boolean idle;
+    private long boundGrant;
+    private Supply supply = Supply.IN_TIME;
     private long offeredNs;
     private boolean holdsBack;
     private long toldGrant;
@@ -76,10 +81,12 @@ public final class SpeakerMachine implements Machine {
         this.env = env;
         this.events = events;
         long source = options.source() != 0 ? options.source() : env.random().nextLong();
-        lines = List.of(line(0, relay, token, source), line(1, relay, token, source));
+        lines = List.of(
+                line(0, relay, token, source, options.origin()), line(1, relay, token, source, options.origin()));
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
         yields = options.yields();
+        boundGrant = options.grant();
         place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
@@ -87,12 +94,27 @@ public final class SpeakerMachine implements Machine {
 
     /** The grant that frames are sent under, or 0 without the floor. */
     public long grant() {
-        return place.isLive() && !ended ? grant : 0;
+        return place.isLive() && !ended && !isBoundElsewhere() ? grant : 0;
     }
 
     /** Whether the participant has the floor, and another of its sources is the one that is heard. */
     public boolean isYielding() {
-        return place.isKeptOut() && grant != 0;
+        return place.isKeptOut() && grant != 0 && !isBoundElsewhere();
+    }
+
+    /** Whether the participant has the floor under a grant that this source must not speak under. */
+    private boolean isBoundElsewhere() {
+        return grant != 0 && boundGrant != SpeakerOptions.ANY_GRANT && grant != boundGrant;
+    }
+
+    /** See {@link Lateness}. Its frames are still sent, unless a source that is in time takes over. */
+    public boolean isLate() {
+        return lateness.isLate();
+    }
+
+    /** In place of {@link #send}, for a frame that is already too old to be played. */
+    public void skipExpired() {
+        lateness.onFrame(false, env.nowNs());
     }
 
     /** The newest, which stands in for this token for a few minutes. Empty before the first status. */
@@ -152,6 +174,7 @@ public final class SpeakerMachine implements Machine {
         }
         offeredNs = env.nowNs();
         holdsBack = false;
+        lateness.onCaptured(captureNs, offeredNs);
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
             return null;
@@ -205,8 +228,8 @@ public final class SpeakerMachine implements Machine {
         }
         long now = env.nowNs();
         watchForSleep();
-        if (idle != (yields && now - offeredNs > IDLE_AFTER_NS)) {
-            idle = !idle;
+        if (supply != supplyAt(now)) {
+            supply = supplyAt(now);
             pingAtNs = 0;
         }
         if (now >= pingAtNs) {
@@ -215,7 +238,7 @@ public final class SpeakerMachine implements Machine {
             spokenUs = 0;
             pingAtNs = now + pingIntervalNs();
             for (int lane = 0; lane < lines.size(); lane++) {
-                lines.get(lane).ping(out, place.base(), idle, place.defers(lane, now), quiet);
+                lines.get(lane).ping(out, place.base(), supply, place.defers(lane, now), quiet);
             }
         }
         if (tailsLeft > 0 && now >= tailAtNs) {
@@ -234,14 +257,21 @@ public final class SpeakerMachine implements Machine {
             end(refusal);
         }
         long next = Math.min(pingAtNs, tailsLeft > 0 ? tailAtNs : Long.MAX_VALUE);
-        next = yields && !idle ? Math.min(next, offeredNs + IDLE_AFTER_NS + 1) : next;
+        next = yields && supply != Supply.IDLE ? Math.min(next, offeredNs + IDLE_AFTER_NS + 1) : next;
         next = Math.min(
                 next, search.onTick(!lines.get(0).isCurrent() && !lines.get(1).isCurrent()));
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
     }
 
+    private Supply supplyAt(long nowNs) {
+        if (yields && (nowNs - offeredNs > IDLE_AFTER_NS || isBoundElsewhere())) {
+            return Supply.IDLE;
+        }
+        return lateness.isLate() ? Supply.LATE : Supply.IN_TIME;
+    }
+
     private long pingIntervalNs() {
-        boolean waits = isPlaced() ? !idle && (holdsBack || isYielding()) : yields && room != 0;
+        boolean waits = isPlaced() ? supply != Supply.IDLE && (holdsBack || isYielding()) : yields && room != 0;
         return waits ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS;
     }
 
@@ -250,12 +280,12 @@ public final class SpeakerMachine implements Machine {
         return place.isLive() || place.isKeptOut();
     }
 
-    private BrokerLine line(int lane, Relay relay, String token, long source) {
+    private BrokerLine line(int lane, Relay relay, String token, long source, Origin origin) {
         byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
         if (bytes.length > SpeakMessage.MAX_TOKEN_BYTES) {
             throw new IllegalArgumentException("a token may have at most " + SpeakMessage.MAX_TOKEN_BYTES + " bytes");
         }
-        boolean fits = bytes.length <= SpeakMessage.TOKEN_PIECE_BYTES;
+        boolean fits = bytes.length + origin.toBytes().length <= SpeakMessage.TOKEN_PIECE_BYTES;
         return new BrokerLine(
                 env,
                 relay.trust(),
@@ -267,7 +297,8 @@ public final class SpeakerMachine implements Machine {
                         yields,
                         place.base(),
                         place.defersAtFirst(lane, lines.get(1 - lane).isUp(), env.nowNs()),
-                        fits ? 0 : bytes.length),
+                        fits ? 0 : bytes.length,
+                        origin),
                 () -> place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs()));
     }
 
@@ -326,6 +357,7 @@ public final class SpeakerMachine implements Machine {
             }
             version = status.version();
             grant = status.grant();
+            boundGrant = boundGrant == SpeakerOptions.NEXT_GRANT && grant != 0 ? grant : boundGrant;
         }
         if (grant() != toldGrant) {
             toldGrant = grant();

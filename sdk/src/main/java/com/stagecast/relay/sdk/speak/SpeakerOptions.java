@@ -1,5 +1,7 @@
 package com.stagecast.relay.sdk.speak;
 
+import com.stagecast.relay.protocol.speak.Origin;
+
 /**
  * How a speaker relates to other connections of the same participant.
  *
@@ -8,16 +10,22 @@ package com.stagecast.relay.sdk.speak;
  * @param yields whether to wait while another source of this participant is alive, and take over when it dies. Otherwise
  *     the newest source replaces the others
  * @param firstCount the count of the first frame
+ * @param grant the only grant under which it speaks, or {@link #ANY_GRANT}, or {@link #NEXT_GRANT}
  */
-public record SpeakerOptions(long source, boolean yields, long firstCount) {
-    public static final SpeakerOptions DEFAULT = new SpeakerOptions(0, false, 0);
+public record SpeakerOptions(long source, boolean yields, long firstCount, Origin origin, long grant) {
+    public static final long ANY_GRANT = 0;
+
+    /** The first grant that the speaker sees its participant hold. */
+    public static final long NEXT_GRANT = -1;
+
+    public static final SpeakerOptions DEFAULT = new SpeakerOptions(0, false);
 
     public SpeakerOptions(long source, boolean yields) {
-        this(source, yields, 0);
+        this(source, yields, 0, Origin.DIRECT, ANY_GRANT);
     }
 
     /** Starts counting just short of 2^32, to show that nothing on the way keeps fewer bits than it should. */
     public static SpeakerOptions startingNearWrap() {
-        return new SpeakerOptions(0, false, (1L << 32) - 100);
+        return new SpeakerOptions(0, false, (1L << 32) - 100, Origin.DIRECT, ANY_GRANT);
     }
 }

@@ -27,6 +27,7 @@ import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.secure.Ticket;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -147,7 +148,7 @@ class HostileClientTest {
                 }
                 return List.of(
                         withHoles.toBytes(),
-                        new SpeakMessage.Ping(0, false, false)
+                        new SpeakMessage.Ping(0, Supply.IN_TIME, false, false)
                                 .write(new Writer())
                                 .toBytes());
             });

@@ -9,6 +9,7 @@ import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.ice.Stun;
+import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.sdp.Description;
@@ -54,7 +55,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
                 .replace("actpass", passive ? "passive" : "actpass")
                 .replaceAll("(?<=ice-ufrag:).*", "u".repeat(256));
         String token = show.cluster.token(participant, Show.ROOM, Claims.Access.SPEAKER);
-        show.edges.on(show.owner).publish(token, new Description(offer), this);
+        show.edges.on(show.owner).publish(token, new Description(offer), Declaration.NONE, this);
         assertThat(show.cluster.world().runUntil(() -> answer != null, Timing.SECOND))
                 .isTrue();
         Description answered = new Description(answer);

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.protocol.env.Address;
@@ -138,7 +139,7 @@ class PausedIngestTest {
         String offer = WhepPlayer.offer(new DtlsIdentity(), 1).replace("recvonly", "sendonly");
 
         for (int run = 0; run < 10; run++) {
-            studio.edges.on(waiting.node).publish(token, new Description(offer), whip);
+            studio.edges.on(waiting.node).publish(token, new Description(offer), Declaration.NONE, whip);
             studio.run(200);
         }
 

@@ -8,7 +8,6 @@ import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.socket.SimSockets;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,8 +69,7 @@ class SilentEncoderTest {
     }
 
     @Test
-    @KnownIssue("on air, though the listener gets nothing")
-    void norWhileTheyComeOnlyJustInTimeForItsNode() throws Exception {
+    void isNotOnAirWhileItsPacketsComeOnlyJustInTimeForItsNode() throws Exception {
         Show show = new Show(1);
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
         Source source = (Source) new Encoder(show, "cy").session;
@@ -87,8 +85,7 @@ class SilentEncoderTest {
     }
 
     @Test
-    @KnownIssue("on air, though every burst is too late")
-    void norWhileTheyComeTooLateInBursts() throws Exception {
+    void isNotOnAirWhileItsPacketsComeTooLateInBursts() throws Exception {
         Show show = new Show(1);
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
         Source source = (Source) new Encoder(show, "cy").session;

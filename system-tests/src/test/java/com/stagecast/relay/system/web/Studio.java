@@ -9,7 +9,9 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.ingest.RtpPort;
+import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
@@ -128,6 +130,46 @@ final class Studio {
         @Override
         public void onEnded(Reason reason, int retryMs) {
             ended = reason;
+        }
+    }
+
+    /** A page's source at one node. It is handed dated packets, as from a WebSocket. */
+    final class Page implements Client {
+        final Node node;
+        boolean on = true;
+        long ageMs;
+
+        private final char name;
+        private Source source;
+
+        Page(char name, int server, Declaration declared) {
+            this.name = name;
+            node = cluster.nodes(Role.VOICE).get(server).node();
+            edges.on(node).speak(token(), declared, this);
+            send();
+        }
+
+        Session.Status status() {
+            return source.status();
+        }
+
+        private void send() {
+            if (on && source != null) {
+                SimProcess process = cluster.node(node.name()).process();
+                long captureNs = process.nowNs() - ageMs * MS;
+                process.post(() -> source.send(payload(name), captureNs));
+            }
+            cluster.world().after(20 * MS, this::send);
+        }
+
+        @Override
+        public void onOpened(Session session, String text) {
+            source = (Source) session;
+        }
+
+        @Override
+        public void onEnded(Reason reason, int retryMs) {
+            on = false;
         }
     }
 

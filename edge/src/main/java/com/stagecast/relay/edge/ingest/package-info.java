@@ -1,0 +1,2 @@
+/** Takes in WHIP, RTP and WebSocket audio, and speaks it to the room's brokers. */
+package com.stagecast.relay.edge.ingest;

@@ -1,0 +1,198 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells each speaker where it stands, in answer to its pings and when that changes, or that its session is over. */
+final class Statuses {
+    /** Pings cost 15 datagrams a second for each speaker. Among many, most are quiet, and that is more than the audio. */
+    private static final int CROWDED_ABOVE = 250;
+
+    private final NodeContext context;
+    private final Env env;
+    private final Catalog catalog;
+    private final Lease lease;
+    private final Airtime airtime;
+    private final Numbering numbering;
+    private final Microphones microphones;
+    private final Collection<Connection> connections;
+    private final Consumer<Connection> disconnect;
+    private final Writer out = new Writer();
+    private final Reminders reminders = new Reminders(each -> inform(each, each.session.peer()));
+    private final Round news = new Round(this::inform);
+    private final LongConsumer onTurn = this::inform;
+
+    /** {@code connections} is a live view of the broker's. */
+    Statuses(
+            NodeContext context,
+            Mesh mesh,
+            Lease lease,
+            Airtime airtime,
+            Numbering numbering,
+            Microphones microphones,
+            Collection<Connection> connections,
+            Consumer<Connection> disconnect) {
+        this.context = context;
+        this.env = context.env();
+        this.catalog = mesh.catalog();
+        this.lease = lease;
+        this.airtime = airtime;
+        this.numbering = numbering;
+        this.microphones = microphones;
+        this.connections = connections;
+        this.disconnect = disconnect;
+        mesh.feed().watch(this::onChange);
+        numbering.bookmarks.watch(this::inform);
+    }
+
+    /** Returns when to call again. */
+    long onTick(long nowNs) {
+        return Math.min(airtime.onTick(onTurn), Math.min(reminders.onTick(nowNs), news.step()));
+    }
+
+    void onEcho(Connection connection, long askedNs) {
+        reminders.onEcho(connection, askedNs);
+    }
+
+    void forget(Connection connection) {
+        reminders.forget(connection);
+        news.forget(connection);
+    }
+
+    void claim(Connection connection, long base, Address from) {
+        Microphone microphone = connection.microphone;
+        microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), mayRaise(connection), env.nowNs());
+        if (connection.hello.yields() || !microphone.isKeptOut(connection, env.nowNs())) {
+            inform(connection, from);
+        } else {
+            end(connection, from, Reason.REPLACED);
+        }
+    }
+
+    /** A source that was replaced must not be raised above its successor by a broker that merely does not hear that one. */
+    private boolean mayRaise(Connection connection) {
+        return !connection.mayBeReplaced && lease.isHeld(env.nowNs()) && numbering.carries(connection.microphone.room);
+    }
+
+    private void onChange(CatalogFeed.Change change) {
+        Entry entry = change.entry();
+        if (entry instanceof Room room) {
+            inform(room.id());
+        } else if (entry instanceof RemovedParticipant removed) {
+            inform(microphones.find(removed.room(), removed.participant()));
+        } else if (entry == null || entry instanceof Slot) {
+            news.start(connections);
+        }
+    }
+
+    /** A room may have thousands of speakers, and its floor is news only to those who gain or lose it. */
+    private void inform(long id) {
+        Room room = catalog.room(id);
+        for (Microphone microphone : microphones.in(id)) {
+            if (microphone.wasToldOfFloor || (room != null && airtime.concerns(room, microphone.speaker))) {
+                microphone.wasToldOfFloor = false;
+                inform(microphone);
+            }
+        }
+    }
+
+    private void inform(@Nullable Microphone microphone) {
+        if (microphone != null) {
+            List.copyOf(microphone.connections).forEach(this::inform);
+        }
+    }
+
+    void inform(Connection connection) {
+        reminders.onNews(connection, env.nowNs());
+        inform(connection, connection.session.peer());
+    }
+
+    /** A ping is as long as any status, so the answer to one may go to an address that has proved nothing. */
+    private void inform(Connection connection, Address to) {
+        Microphone microphone = connection.microphone;
+        Room room = catalog.room(microphone.room);
+        if (room == null) {
+            // One that may have meant the next room of that name shows its pass again, and is judged afresh.
+            end(connection, to, connection.isSureOfRoom() ? Reason.ROOM_ENDED : Reason.UNAVAILABLE);
+            return;
+        }
+        if (isRemoved(room.id(), connection.claims)) {
+            end(connection, to, Reason.REMOVED);
+            return;
+        }
+        if (lease.isRenewedSince(connection.openedNs)) {
+            connection.confirmRoom();
+        }
+        microphone.recall();
+        microphone.wasToldOfFloor |= airtime.concerns(room, microphone.speaker);
+        Airtime.Standing standing = airtime.standing(room, microphone.speaker);
+        SpeakMessage.Status status = new SpeakMessage.Status(
+                env.nowNs(),
+                standing.version(),
+                standing.grant(),
+                microphone.isLive(connection) ? microphone.baseFor(standing.grant(), mayRaise(connection)) : 0,
+                microphone.highest(),
+                brokerOf(room, Lane.A),
+                brokerOf(room, Lane.B),
+                connection.pass(context),
+                mayRest(connection),
+                room.id(),
+                lease.isHeld(env.nowNs()) && microphone.isKeptOut(connection, env.nowNs()),
+                microphone.newestMediaUs(),
+                lease.isHeld(env.nowNs()));
+        connection.session.sendTo(env, to, status.write(out));
+        connection.onStatusSent(to, status.askedNs());
+    }
+
+    /** Not with a twin, which must notice its death at once, nor before its frames can be dated. */
+    private boolean mayRest(Connection connection) {
+        return connections.size() > CROWDED_ABOVE
+                && connection.microphone.connections.size() == 1
+                && connection.clock.isKnown();
+    }
+
+    private @Nullable Address brokerOf(Room room, Lane lane) {
+        Node broker = catalog.broker(room, lane);
+        return broker == null ? null : broker.addressOf(Role.BROKER);
+    }
+
+    private boolean isRemoved(long room, Claims claims) {
+        return catalog.isRemoved(room, claims.participant(), claims.issuedAtMs());
+    }
+
+    private void end(Connection connection, Address to, Reason reason) {
+        refuse(connection.session, to, reason);
+        disconnect.accept(connection);
+    }
+
+    void refuse(Session session, Reason reason) {
+        refuse(session, session.peer(), reason);
+    }
+
+    private void refuse(Session session, Address to, Reason reason) {
+        env.counters().get("speakers_refused_total").increment();
+        session.sendTo(env, to, SpeakMessage.REFUSED.start(out).choice(reason));
+    }
+}

@@ -1,0 +1,52 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** Passes the live source's frames to the gate, once each, and asks the speaker again for those that were lost. */
+final class Uplinks {
+    /** More frames than this in a row are not a hole to repair: most would be too old. */
+    private static final int LONGEST_HOLE = 64;
+
+    private final Env env;
+    private final Gate gate;
+    private final Writer out = new Writer();
+    private final FrameBuffer frame = new FrameBuffer();
+
+    /** Forwards a frame if its speaker may be heard, and says whether it did. */
+    interface Gate {
+        boolean admit(long room, String speaker, FrameBuffer frame);
+    }
+
+    Uplinks(Env env, Gate gate) {
+        this.env = env;
+        this.gate = gate;
+    }
+
+    void onFrames(Connection connection, Reader in, long now) {
+        Microphone microphone = connection.microphone;
+        if (!microphone.isLive(connection)) {
+            env.counters().dropped("replaced_source").increment();
+            return;
+        }
+        while (in.remaining() > 0) {
+            frame.read(in, connection.clock, now);
+            if (!microphone.isNew(frame) || !connection.spend(now)) {
+                continue;
+            }
+            if (gate.admit(microphone.room, microphone.speaker, frame)) {
+                long hole = frame.sequence() - microphone.nextDue();
+                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !microphone.wasShed) {
+                    SpeakMessage.MISSING.start(out).varint(microphone.nextDue());
+                    connection.session.send(env, out.varint(frame.sequence() - 1));
+                }
+                microphone.onAdmitted(frame);
+            } else {
+                microphone.onRefused(frame);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package com.stagecast.relay.system.web;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.edge.ingest.Declaration;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sources that say which grant they are for, and which are one application's main and backup. */
+class DeclaredSourceTest {
+    private static final Declaration MAIN = new Declaration(7, false, SpeakerOptions.ANY_GRANT);
+    private static final Declaration BACKUP = new Declaration(7, true, SpeakerOptions.ANY_GRANT);
+    private static final Declaration ONE_TURN = new Declaration(0, false, SpeakerOptions.NEXT_GRANT);
+
+    private final Studio studio = new Studio(1);
+
+    DeclaredSourceTest() throws IOException {}
+
+    @Test
+    void aSourceForOneGrantIsNotHeardUnderTheNextAndKeepsNobodyOut() {
+        studio.cluster.ok(new Write.RevokeFloor("final"));
+        Studio.Page page = studio.new Page('A', 1, ONE_TURN);
+        studio.run(1000);
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(1000);
+        assertThat(studio.sourcesSince(0)).isEqualTo("A");
+
+        studio.cluster.ok(new Write.RevokeFloor("final"));
+        long sinceNs = studio.now();
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(2000);
+        assertThat(studio.sourcesSince(sinceNs)).isEmpty();
+        assertThat(page.status().onAir()).isFalse();
+
+        studio.new Page('B', 2, ONE_TURN);
+        studio.run(1000);
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("B");
+        assertThat(page.status().yielding()).isFalse();
+    }
+
+    @Test
+    void aSourceThatNamesAnEarlierGrantIsNeverHeard() {
+        studio.new Page('A', 1, new Declaration(0, false, 1));
+        studio.run(2000);
+
+        assertThat(studio.sourcesSince(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 13, 27})
+    void aBackupCoversBeforeAStrangerAndGivesTheAirBack(int phaseMs) {
+        Studio.Page main = studio.new Page('M', 1, MAIN);
+        studio.run(1000);
+        studio.new Page('X', 0, Declaration.NONE);
+        studio.run(phaseMs);
+        studio.new Page('B', 2, BACKUP);
+        studio.run(2000);
+        long sinceNs = studio.now();
+
+        main.on = false;
+        studio.run(1000);
+        main.on = true;
+        studio.run(3000);
+
+        assertThat(studio.sourcesSince(0)).isEqualTo("MB");
+        assertThat(studio.sourcesSince(studio.now() - 500 * MS)).isEqualTo("M");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(300);
+    }
+
+    @Test
+    void aMainThatKeepsFailingLeavesTheAirToItsBackup() {
+        Studio.Page main = studio.new Page('M', 1, MAIN);
+        studio.new Page('B', 2, BACKUP);
+        studio.run(3000);
+        main.on = false;
+        studio.run(500);
+        long sinceNs = studio.now();
+
+        for (int i = 0; i < 12; i++) {
+            main.on = !main.on;
+            studio.run(600);
+        }
+
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("B");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(50);
+    }
+
+    @Test
+    void aLateSourceIsToldSoAndIsForwardedUntilABackupComes() {
+        Studio.Page main = studio.new Page('M', 1, MAIN);
+        main.ageMs = 280;
+        studio.run(3000);
+        assertThat(main.status().late()).isTrue();
+        assertThat(main.status().onAir()).isFalse();
+        assertThat(studio.gapMsSince(studio.now() - 2000 * MS)).isLessThan(50);
+
+        Studio.Page backup = studio.new Page('B', 2, BACKUP);
+        studio.run(4000);
+        assertThat(studio.sourcesSince(studio.now() - 3500 * MS)).isEqualTo("B");
+
+        backup.on = false;
+        studio.run(1000);
+        assertThat(studio.sourcesSince(studio.now() - 500 * MS)).isEqualTo("M");
+    }
+}
