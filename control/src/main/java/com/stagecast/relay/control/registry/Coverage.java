@@ -1,8 +1,10 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -15,12 +17,18 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Which brokers reach which cells, as the bridges tell it. Unlike a broker's silence here, that is no fault of our own links. */
+/**
+ * Which brokers reach which cells, as the bridges tell it. Unlike a broker's silence here, that is no fault of our own links.
+ *
+ * <p>Only a bridge's own report shows that it gets a broker's audio. One that runs and does not report may be getting it or
+ * not, so whatever may feed it is needed, and nothing is known to stand in for that.
+ */
 final class Coverage {
     /** A bridge may have had one report lost. */
     private static final long CURRENT_NS = 2 * FenceMessage.Progress.INTERVAL_NS + 50 * Timing.MS;
 
     private final Env env;
+    private final ClusterClock clock;
     private final Catalog catalog;
     private final Rolls rolls;
     private final Map<String, View> views = new HashMap<>();
@@ -54,8 +62,9 @@ final class Coverage {
         }
     }
 
-    Coverage(Env env, Catalog catalog, Rolls rolls) {
+    Coverage(Env env, ClusterClock clock, Catalog catalog, Rolls rolls) {
         this.env = env;
+        this.clock = clock;
         this.catalog = catalog;
         this.rolls = rolls;
     }
@@ -88,14 +97,14 @@ final class Coverage {
 
     /** Whether a broker has for this long reached every cell that another may. A cell of which nothing is heard counts as dead. */
     boolean standsIn(Node broker, Node other, long forNs) {
-        return cells().allMatch(bridges -> !mayReach(other, bridges) || reaches(broker, bridges, forNs));
+        return cells().filter(bridges -> !isDrained(bridges.getFirst().cell()))
+                .allMatch(bridges -> !mayReach(other, bridges) || reaches(broker, bridges, forNs));
     }
 
-    /** Whether, of those cells, each that does not report is in this broker's own roll call, and not only in another's. */
-    boolean namesSilentCells(Node broker, Node other) {
-        return cells().filter(
-                        bridges -> mayReach(other, bridges) && bridges.stream().noneMatch(this::reports))
-                .allMatch(bridges -> bridges.stream().anyMatch(bridge -> isInRollOf(broker, bridge)));
+    /** Past its drain's deadline a cell has no listeners. */
+    private boolean isDrained(String name) {
+        Cell cell = catalog.cell(name);
+        return cell != null && cell.drainByMs() != 0 && clock.nowMs() >= cell.drainByMs();
     }
 
     /** Whether any cell of which something is heard may be getting its audio. */
@@ -117,27 +126,10 @@ final class Coverage {
                         : rolls.hears(bridge.name()) || !rolls.isCalledBy(broker.name()));
     }
 
-    /** For a cell whose room servers are all away there is only the brokers' word, which is older and names no broker. */
+    /** Whether one of these bridges has for this long reported that the broker answers it. */
     boolean reaches(Node broker, Collection<Node> bridges, long forNs) {
-        boolean reported = bridges.stream().anyMatch(this::reports);
         return bridges.stream()
-                .filter(bridge -> bridge.lane() == broker.lane())
-                .anyMatch(bridge ->
-                        reported ? reports(bridge) && names(bridge, broker, forNs) : rolls.hears(bridge.name()));
-    }
-
-    /** The same, but not on the word of a bridge that is to go, which names every voice server of its cell to its own lane. */
-    boolean reachesWithout(Node going, Node broker, Collection<Node> others) {
-        if (others.stream().anyMatch(this::reports)) {
-            return reaches(broker, others, 0);
-        }
-        return others.stream()
-                .filter(bridge -> isInRollOf(broker, bridge))
-                .anyMatch(bridge -> !bridge.has(Role.VOICE) || !isInRollOf(broker, going));
-    }
-
-    private boolean isInRollOf(Node broker, Node bridge) {
-        return bridge.lane() == broker.lane() && rolls.isNamedBy(broker.name(), bridge.name());
+                .anyMatch(bridge -> bridge.lane() == broker.lane() && reports(bridge) && names(bridge, broker, forNs));
     }
 
     private boolean names(Node bridge, Node broker, long forNs) {

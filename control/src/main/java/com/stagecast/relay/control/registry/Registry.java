@@ -80,7 +80,7 @@ public final class Registry implements Machine, Operations {
         brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers);
         rolls = new Rolls(env, mesh.clock(), mesh.catalog(), state.speakers());
-        coverage = new Coverage(env, mesh.catalog(), rolls);
+        coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
         franchise = new Franchise(state, voters, brokers, rolls);
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);

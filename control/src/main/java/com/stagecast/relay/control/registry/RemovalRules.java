@@ -75,7 +75,7 @@ final class RemovalRules {
         for (Slot slot : catalog.slots()) {
             if (slot.broker().equals(broker.name()) && warden.isNeeded(slot, broker, going)) {
                 throw conflict(broker.name() + " may be carrying rooms that the other lane is not known to carry."
-                        + " Repair that lane first");
+                        + " Repair that lane first, and repair or drain any cell whose directory is down");
             }
         }
     }
@@ -86,8 +86,8 @@ final class RemovalRules {
                 .toList();
         boolean isLast = others.isEmpty();
         if (keepsOpenServer(bridge.cell(), going) && isHeard(bridge) && (isLast || warden.isNeeded(bridge, others))) {
-            throw conflict(bridge.name() + " is the last bridge of its cell that works."
-                    + " Repair another or its lane, or drain the cell first");
+            throw conflict(bridge.name() + " is the last bridge of its cell that is known to work."
+                    + " Repair another, its lane or the cell's directory, or drain the cell first");
         }
         if (keepsOpenServer(bridge.cell(), going) && isLast && rolls.mayBeFed(bridge.name())) {
             throw unknown(bridge.name() + " may be the last bridge of its cell that works", "drain the cell");

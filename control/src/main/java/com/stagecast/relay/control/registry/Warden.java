@@ -101,27 +101,18 @@ final class Warden {
     /** Nor while the slot's barrier could not pass. */
     void deposeUnlessNeeded(Slot slot) {
         Node holder = catalog.node(slot.broker());
-        if (holder != null && voters.areInTouch(slot.lane()) && !isNeeded(slot, holder)) {
+        if (holder != null && voters.areInTouch(slot.lane()) && !isNeeded(slot, holder, List.of())) {
             proposer.propose(deposal(slot));
         }
     }
 
-    /** A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours. */
-    private boolean isNeeded(Slot slot, Node holder) {
-        return isNeededUnless(slot, holder, twin -> standsIn(twin, holder));
-    }
-
-    /** The same, for a removal of these nodes. That may leave no successor, so the holder may not vouch for the other lane. */
+    /**
+     * A broker that we cannot hear may still be carrying audio on the cells' leases, and the fault may be ours.
+     *
+     * @param going nodes that are to be removed, and so stand in for nobody
+     */
     boolean isNeeded(Slot slot, Node holder, List<Node> going) {
-        return isNeededUnless(
-                slot,
-                holder,
-                twin -> standsIn(twin, holder)
-                        && isHeldBy(
-                                twin, broker -> !going.contains(broker) && coverage.namesSilentCells(broker, holder)));
-    }
-
-    private boolean isNeededUnless(Slot slot, Node holder, Predicate<Slot> standsIn) {
+        Predicate<Slot> standsIn = twin -> standsIn(twin, holder) && !isHeldBy(twin, going::contains);
         boolean carriesNothing = brokers.isAnswering(holder.name())
                 ? brokers.steadyNs(holder.name()) >= STEADY_NS && !coverage.mayReachAnyCell(holder)
                 : coverage.isOutvoted(holder);
@@ -130,7 +121,7 @@ final class Warden {
 
     /** Whether a bridge may be bringing its cell rooms that these others are not known to get, on either lane. */
     boolean isNeeded(Node bridge, List<Node> others) {
-        Predicate<Slot> arrives = slot -> isHeldBy(slot, broker -> coverage.reachesWithout(bridge, broker, others));
+        Predicate<Slot> arrives = slot -> isHeldBy(slot, broker -> coverage.reaches(broker, others, 0));
         return catalog.slots().stream()
                 .filter(slot -> isHeldBy(slot, broker -> coverage.mayReach(broker, List.of(bridge))))
                 .filter(arrives.negate())

@@ -25,7 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A cell's directory is away, so only the brokers' roll calls, which the test makes, say which of its bridges are fed. */
+/** A cell's directory is away, so its bridges do not report. The brokers' roll calls show only that they send. */
 class UnreportedBridgesTest {
     private static final Node MEMBER = node(1, "", Lane.A, Role.REGISTRY);
     private static final Node BROKER_A = node(2, "", Lane.A, Role.BROKER);
@@ -46,8 +46,10 @@ class UnreportedBridgesTest {
     }
 
     @Test
-    void removesItIfTheOtherLanesBrokerNamesItsBridge() {
-        assertThat(remove(BRIDGE_A, List.of(SERVER_A, SERVER_B))).isInstanceOf(Answer.Ok.class);
+    void keepsABridgeThoughTheOtherLanesBrokerHearsItsOwn() {
+        assertThat(remove(BRIDGE_A, List.of(SERVER_A, SERVER_B)))
+                .asString()
+                .contains("CONFLICT", "last bridge", "directory");
     }
 
     /** Lane A's bridges name lane B's, which is a voice server too. */
@@ -60,8 +62,10 @@ class UnreportedBridgesTest {
     }
 
     @Test
-    void removesThatBrokerIfTheOtherNamesItsOwnBridge() {
-        assertThat(remove(BROKER_A, List.of(SERVER_A, SERVER_B))).isInstanceOf(Answer.Ok.class);
+    void keepsABrokerThoughTheOtherHearsItsOwnBridge() {
+        assertThat(remove(BROKER_A, List.of(SERVER_A, SERVER_B)))
+                .asString()
+                .contains("CONFLICT", "other lane", "directory");
     }
 
     private Answer<?> remove(Node going, List<Node> namedByBrokerB) {

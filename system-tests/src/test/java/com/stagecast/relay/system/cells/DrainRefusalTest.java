@@ -18,7 +18,6 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -354,7 +353,6 @@ class DrainRefusalTest {
     }
 
     @Test
-    @KnownIssue("the only bridge that is fed")
     void keepsItInASilentCellWhoseOtherBridgeSendsButHearsNothing() {
         List<Fan> fans = show.seat(5, ONE);
         List<Node> bridges = show.nodes(Role.BRIDGE, ONE);

@@ -89,6 +89,25 @@ class NeededLaneTest {
     }
 
     @Test
+    void movesNoSlotWhileACellThatRunsDoesNotReport() {
+        Stage stage = new Stage(3, 1);
+        stage.harm((from, to, _) ->
+                from.startsWith("cell-1-directory") || (from.startsWith("broker-b") && to.equals("cell-1-bridge-b1"))
+                        ? Harm.LOST
+                        : 0);
+        stage.world.runFor(2 * SECOND);
+        stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 1000));
+        stage.world.runFor(5 * SECOND);
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(100 * MS);
+        assertThat(stage.slot(Lane.A).broker()).isEqualTo("broker-a1");
+
+        stage.cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 1000, true));
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.slot(Lane.A).broker()).isEqualTo("broker-a2");
+    }
+
+    @Test
     void replacesADeadBrokerThatWasSomeCellsOnlyOne() {
         Stage stage = new Stage(3, 1);
         stage.kill("cell-1-bridge-b1");
