@@ -31,6 +31,9 @@
     <!-- The launcher puts a digest of the sources in place of SNAPSHOT. -->
     <stagecast.build>${project.version}</stagecast.build>
     <server.only>true</server.only>
+    <!-- Builds that run side by side each get a folder of their own. -->
+    <build.folder>target</build.folder>
+    <test.jvm/>
     <bouncycastle.version>1.87</bouncycastle.version>
     <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -246,6 +249,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -272,14 +276,14 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- A test that hangs prints its threads and fails. One that cannot be interrupted ends with its module. -->
-          <forkedProcessTimeoutInSeconds>2400</forkedProcessTimeoutInSeconds>
+          <!-- A test that hangs prints its threads and fails. Watchdog ends one that cannot be interrupted. -->
           <properties>
             <configurationParameters>
-              junit.jupiter.execution.timeout.default = 15 m
+              junit.jupiter.execution.timeout.default = 5 m
               junit.jupiter.execution.timeout.threaddump.enabled = true
+              junit.jupiter.extensions.autodetection.enabled = true
               jqwik.database =
               jqwik.reporting.onlyfailures = true
             </configurationParameters>
@@ -302,7 +306,7 @@
   </build>
 
   <profiles>
-    <!-- The linter and the null checker triple the compile time, so only `./stagecast test` turns them on. -->
+    <!-- The linter and the null checker triple the compile time, so only `./stagecast test lint` turns them on. -->
     <profile>
       <id>lint</id>
       <build>
@@ -371,6 +375,8 @@
         </plugins>
       </build>
       <properties>
+        <!-- Classes that an ordinary build left behind would let the linter skip their sources. -->
+        <build.folder>target/lint</build.folder>
         <!-- Records hold keys and payloads as arrays, and enums go on the wire by their order. -->
         <lint.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</lint.checks>
       </properties>

@@ -22,6 +22,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

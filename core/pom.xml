@@ -27,5 +27,9 @@
       <artifactId>relay-sim</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -26,6 +26,10 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-toml</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
@@ -42,13 +46,6 @@
       </resource>
     </resources>
     <plugins>
-      <!-- A simulation takes one thread, and its compiler and collector a few more. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.25C</forkCount>
-        </configuration>
-      </plugin>
       <!-- What the rig needs beyond the product's own jars. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

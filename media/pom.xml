@@ -24,5 +24,9 @@
       <artifactId>relay-sdk</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -19,5 +19,9 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

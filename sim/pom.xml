@@ -18,5 +18,9 @@
       <groupId>com.stagecast</groupId>
       <artifactId>relay-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

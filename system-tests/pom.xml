@@ -28,13 +28,6 @@
 
   <build>
     <plugins>
-      <!-- A simulation takes one thread, and its compiler and collector a few more. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.25C</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

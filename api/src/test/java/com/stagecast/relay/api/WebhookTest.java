@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.testing.RealTime;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A receiver that answers each post with whatever bytes the test likes. */
+@RealTime
 class WebhookTest {
     private static final String TAKEN = "200 OK|Content-Length: 0";
     private static final String REFUSED = "500 No|Content-Length: 0";

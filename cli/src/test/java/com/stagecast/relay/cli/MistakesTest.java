@@ -8,6 +8,7 @@ import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.testing.RealTime;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands say to a typo, a forgotten option, or an output that takes nothing. */
 @Timeout(120)
+@RealTime
 class MistakesTest {
     private static final Jvm STAGECAST = Jvm.LIGHT.running(Main.class);
 

@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.Probe;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
+@RealTime
 class MachineLoopTest {
     @Test
     void servesIpv4AndIpv6OnOneWildcardSocket() throws Exception {

@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.raft.gate.Standing;
+import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@RealTime
 class AcknowledgementsTest {
     private static final long TERM = 1000;
 

@@ -3,11 +3,13 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RealTime
 class BackupTest {
     @Test
     void aGroupWithNoRecordsGivesNoBackup(@TempDir Path root) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.testing.RealTime;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RealTime
 class FailingDiskTest {
     @TempDir
     Path root;

@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RealTime
 class LostDiskTest {
     enum Loss {
         WIPED,

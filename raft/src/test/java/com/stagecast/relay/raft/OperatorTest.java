@@ -16,6 +16,7 @@ import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RealTime
 class OperatorTest {
     @TempDir
     Path root;

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.testing.RealTime;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.apache.ratis.util.NetUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RealTime
 class ReplicationTest {
     @TempDir
     Path root;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A member's log closes whatever its other threads are doing. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@RealTime
 class StoppingTest {
     private static final int SEGMENTS = 8;
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Internals;
 import com.stagecast.relay.raft.store.Repair;
 import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixture was written by format 1. It must never be written again: a new format gets a new one beside it. */
+@RealTime
 class StoredFormatTest {
     private static final Path FIXTURE = Path.of("src/test/resources/format-1");
     private static final List<String> LINES =

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.raft.gate.History;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.testing.RealTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class SuccessionTest {
     @Test
     void picksTheLongestLogAndOneOfTwoThatAreEqual() {

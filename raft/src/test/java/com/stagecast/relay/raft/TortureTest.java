@@ -2,6 +2,7 @@ package com.stagecast.relay.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 /** Each kind of fault once, unless the {@code torture.*} properties ask for more. */
 @Isolated
+@RealTime
 class TortureTest {
     @Test
     void losesNoAcknowledgedWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class RecorderTest {
     private static final byte[] SPEECH = {0x48, 1, 2, 3, 4};
 

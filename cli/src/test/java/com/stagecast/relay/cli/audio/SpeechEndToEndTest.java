@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.cli.ogg.OpusReader;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands as an operator types them, against a cluster of real processes. */
+@RealTime
 class SpeechEndToEndTest {
     private static final Path SPEECH = Path.of("src/test/resources/ogg/pause.opus");
 

@@ -12,6 +12,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.testing.RealTime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@RealTime
 class KeysCommandTest {
     @TempDir
     Path folder;

@@ -8,6 +8,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
+@RealTime
 class UpDownTest {
     @TempDir
     Path folder;

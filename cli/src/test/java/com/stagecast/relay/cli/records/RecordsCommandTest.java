@@ -16,6 +16,7 @@ import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@RealTime
 class RecordsCommandTest {
     private static final int NOBODY = 65_534;
 

@@ -60,7 +60,9 @@ public final class Programme {
                 markFaulty(event.atNs(), event.overNs());
             }
         }
-        Arrays.parallelPrefix(faultyTicksBefore, Integer::sum);
+        for (int tick = 1; tick < faultyTicksBefore.length; tick++) {
+            faultyTicksBefore[tick] += faultyTicksBefore[tick - 1];
+        }
         overloads = new Overloads(scenario);
         List<TimedFault> faults = scenario.faults();
         int[] losses = IntStream.range(0, faults.size())

@@ -11,6 +11,7 @@ import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.sim.Probe;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Three hosts on loopback addresses, of which the first has a server and each has two threads of clients. */
 @Timeout(60)
+@RealTime
 class AccessNetworkTest {
     private static final long RUN_ID = 7;
     private static final int CLIENTS = 120;

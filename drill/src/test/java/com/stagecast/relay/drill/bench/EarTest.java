@@ -2,9 +2,11 @@ package com.stagecast.relay.drill.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class EarTest {
     private static final int ROOM = 3;
 

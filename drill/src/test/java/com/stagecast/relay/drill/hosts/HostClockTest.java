@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@RealTime
 class HostClockTest {
     @Test
     void takesTheReferencesClockWhateverItsOwnWallClockSaysAndIgnoresAnotherRun() throws Exception {

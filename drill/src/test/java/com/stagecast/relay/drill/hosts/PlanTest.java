@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +107,7 @@ class PlanTest {
     }
 
     @Test
+    @RealTime
     void eachHostGetsTheKeysOfItsOwnNodesPresentAndFutureAndNoRootSecret(@TempDir Path folder) throws IOException {
         Scenario small = Scenario.parse("""
                 name = "small"

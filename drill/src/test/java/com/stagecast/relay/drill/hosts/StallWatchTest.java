@@ -4,9 +4,11 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.hosts.HostClock.Span;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class StallWatchTest {
     @Test
     void aStallIsALateWakingOf100MsOnAnyCoreAndCountsOnce() throws IOException {

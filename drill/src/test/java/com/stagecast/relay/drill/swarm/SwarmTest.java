@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.Probe;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
+@RealTime
 class SwarmTest {
     @Test
     void keepsToTheCoreThatItIsGivenOrSaysWhyNot() throws Exception {

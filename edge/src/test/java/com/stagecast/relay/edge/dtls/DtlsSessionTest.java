@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.dtls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@RealTime
 class DtlsSessionTest {
     private static final byte HANDSHAKE = 22;
 

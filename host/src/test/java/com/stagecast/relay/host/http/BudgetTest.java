@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.testing.RealTime;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(20)
+@RealTime
 class BudgetTest {
     private static final int LIMIT_BYTES = 1 << 20;
     private static final String POST = "POST /echo HTTP/1.1\r\n";

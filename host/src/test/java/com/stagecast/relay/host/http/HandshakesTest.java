@@ -3,6 +3,7 @@ package com.stagecast.relay.host.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.testing.RealTime;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@RealTime
 class HandshakesTest {
     private static final Address GREEDY = Address.ipv4(1, 0);
     private static final Address HONEST = Address.ipv4(2, 0);

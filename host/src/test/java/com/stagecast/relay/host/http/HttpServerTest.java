@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.testing.RealTime;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@RealTime
 class HttpServerTest {
     static final String UPGRADE = """
             GET /ws/final HTTP/1.1\r

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.testing.RealTime;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client is the JDK's TLS, which shares nothing with BoringSSL. */
 @Timeout(60)
+@RealTime
 class ShortcutTest {
     private static final char[] PASSWORD = "secret".toCharArray();
     private static final int MESSAGE_BYTES = 3001;

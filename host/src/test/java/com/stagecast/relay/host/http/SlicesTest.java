@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.RealTime;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@RealTime
 class SlicesTest {
     private final BlockingQueue<String> done = new LinkedBlockingQueue<>();
 

@@ -2,9 +2,11 @@ package com.stagecast.relay.host.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.RealTime;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class BootClockTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 

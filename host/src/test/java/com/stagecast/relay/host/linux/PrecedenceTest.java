@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class PrecedenceTest {
     @BeforeEach
     void needsThePrivilege() throws Exception {

@@ -2,6 +2,7 @@ package com.stagecast.relay.host.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class PriorityTest {
     private static final int NICE_FIELD_AFTER_NAME = 17;
 

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.Probe;
+import com.stagecast.relay.testing.RealTime;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@RealTime
 class SenderThreadsTest {
     private static final int ADDRESSES = 50;
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.sim.Probe;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** The kernel of a second network namespace is the judge: a frame with any fault never reaches its socket. */
 @Timeout(120)
+@RealTime
 class XdpOutletTest {
     private static final int ECHO_PORT = 5000;
 

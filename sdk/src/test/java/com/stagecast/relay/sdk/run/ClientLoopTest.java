@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@RealTime
 class ClientLoopTest {
     private static final Relay RELAY = new Relay(
             List.of(Address.ipv4(0x7f000001, 1)),

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@RealTime
 class FallbackTest {
     private static final List<Address> BROKERS = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000001, 2));
 

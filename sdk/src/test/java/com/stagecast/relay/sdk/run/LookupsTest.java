@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@RealTime
 class LookupsTest {
     private static final String TOKEN =
             "e30." + Base64.getUrlEncoder().withoutPadding().encodeToString("{\"room\":\"r\"}".getBytes(UTF_8)) + ".x";

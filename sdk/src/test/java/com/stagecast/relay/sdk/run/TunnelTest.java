@@ -2,6 +2,7 @@ package com.stagecast.relay.sdk.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.RealTime;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@RealTime
 class TunnelTest {
     private static final byte[] FATAL_HANDSHAKE_ALERT = {21, 3, 3, 0, 2, 2, 40};
 

@@ -18,6 +18,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -305,6 +306,7 @@ class KeyFilesTest {
     }
 
     @Test
+    @RealTime
     void syncsTheFoldersThatNameAKey() throws IOException {
         Path events = folder.resolve("events.jfr");
         try (Recording recording = new Recording()) {

@@ -16,6 +16,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes whose files somebody has edited or replaced. */
 @Timeout(120)
+@RealTime
 class EditedFilesTest {
     @TempDir
     Path folder;

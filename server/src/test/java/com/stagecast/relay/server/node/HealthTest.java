@@ -6,6 +6,7 @@ import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.testing.RealTime;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.net.http.HttpResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RealTime
 class HealthTest {
     private static final String FILE = """
             [[node]]

@@ -31,6 +31,7 @@ import com.stagecast.relay.raft.RaftMember;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.RealTime;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,6 +53,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * after it. The expected values are what that cluster's API answered. The fixture must never be written again.
  */
 @Timeout(120)
+@RealTime
 class ReleasedRecordsTest {
     private static final Path FIXTURE = Path.of("src/test/resources/records-1");
 

@@ -30,6 +30,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -52,6 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry is put back to a backup from before a hand-off and a removal, while other nodes keep running. */
 @Timeout(120)
+@RealTime
 class RestoreTest {
     private static final Group REGISTRY = new Group(Role.REGISTRY, "");
     private static final String ROOM = "final";

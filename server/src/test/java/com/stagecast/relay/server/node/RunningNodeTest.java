@@ -45,6 +45,7 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -78,6 +79,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two nodes with real sockets and disks, which bind every address and advertise one that is not the usual source. */
 @Timeout(120)
+@RealTime
 class RunningNodeTest {
     @TempDir
     Path folder;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -17,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RealTime
 class WebhookPostTest {
     /** A JVM reads its hosts file as it starts, so the post is made by another. */
     @Test

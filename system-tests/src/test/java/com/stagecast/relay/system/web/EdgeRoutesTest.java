@@ -25,6 +25,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -53,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every route of a real voice node, with every kind of bad credential. A route that is not sorted here fails. */
 @Timeout(120)
+@RealTime
 class EdgeRoutesTest {
     private static final String OFFER = WhepPlayer.offer(new DtlsIdentity(), 1);
     private static final String SENDING = OFFER.replace("recvonly", "sendonly");

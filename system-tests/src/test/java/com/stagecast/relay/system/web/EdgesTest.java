@@ -25,6 +25,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -54,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The edges of a real cell, of two voice servers with three seats each, over real sockets. */
+@RealTime
 class EdgesTest {
     private static final int SEATS = 3;
     private static final String OFFER = WhepPlayer.offer(new DtlsIdentity(), 1);

@@ -28,6 +28,7 @@ import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
+import com.stagecast.relay.testing.RealTime;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The SDK without UDP, against a real cell of three voice servers that serve HTTPS. */
 @Timeout(120)
+@RealTime
 class TunnelTest {
     /** All doors have this name, as they do behind one DNS name. It resolves to nothing. */
     private static final String SHARED_NAME = "doors.invalid";

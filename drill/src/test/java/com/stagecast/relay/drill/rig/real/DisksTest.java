@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@RealTime
 class DisksTest {
     private final Node member = new Layout(
                     Scale.of(1, 1, 1),

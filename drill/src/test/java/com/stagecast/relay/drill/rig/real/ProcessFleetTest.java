@@ -12,6 +12,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs one real broker, of a cluster whose other nodes never start. */
 @Timeout(180)
+@RealTime
 class ProcessFleetTest {
     private static final Scenario SCENARIO = Scenario.parse("""
             name = "one"
