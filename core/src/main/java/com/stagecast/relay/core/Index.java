@@ -53,6 +53,10 @@ public final class Index<K, V> {
         }
     }
 
+    public boolean isEmpty() {
+        return values.isEmpty();
+    }
+
     public Stream<V> stream() {
         return values.stream().map(type::cast);
     }

@@ -5,10 +5,13 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,5 +102,28 @@ class ArchitectureTest {
     @Test
     void theAudioRolesDoNotDependOnEachOtherInCircles() {
         slices().matching("..relay.media.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void theVoiceServersPackagesHaveNoCycle() {
+        slices().matching("..relay.media.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void theVoiceServersClassesHaveNoCycle() {
+        SliceAssignment byFile = new SliceAssignment() {
+            @Override
+            public SliceIdentifier getIdentifierOf(JavaClass type) {
+                return type.getPackageName().contains(".media.voice")
+                        ? SliceIdentifier.of(type.getName().replaceFirst("\\$.*", ""))
+                        : SliceIdentifier.ignore();
+            }
+
+            @Override
+            public String getDescription() {
+                return "the voice server's top-level classes";
+            }
+        };
+        slices().assignedFrom(byFile).should().beFreeOfCycles().check(PRODUCT);
     }
 }

@@ -6,7 +6,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Timers;
-import com.stagecast.relay.media.voice.Receipts;
+import com.stagecast.relay.media.voice.credential.Receipts;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reason;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.host.send.LoadMeter;
-import com.stagecast.relay.media.voice.ThreadPace;
+import com.stagecast.relay.media.voice.load.ThreadPace;
 import com.stagecast.relay.protocol.env.Env;
 
 /** Tells the server's controller what audio costs one HTTP thread, and how long it waits there. It lives on that thread. */

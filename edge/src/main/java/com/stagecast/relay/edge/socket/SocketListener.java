@@ -3,7 +3,8 @@ package com.stagecast.relay.edge.socket;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
-import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.media.voice.local.LocalListeners;
+import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.Unpooled;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket's seat, or its standby for a seat on another server. It lives on the voice server's thread. */
-final class SocketListener implements LocalListeners.Events, Session {
+final class SocketListener implements SeatEvents, Session {
     private static final String SHOW = "show ";
 
     /** Bounds what one client's orders can cost. */
@@ -45,7 +46,7 @@ final class SocketListener implements LocalListeners.Events, Session {
         sockets = listeners.sockets;
     }
 
-    void apply(Function<LocalListeners.Events, LocalListeners.PairedHandle> application) {
+    void apply(Function<SeatEvents, LocalListeners.PairedHandle> application) {
         handle = application.apply(this);
     }
 

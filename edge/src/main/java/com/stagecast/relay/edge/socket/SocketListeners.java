@@ -3,7 +3,7 @@ package com.stagecast.relay.edge.socket;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.media.roll.Absences;
-import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import io.netty.channel.Channel;

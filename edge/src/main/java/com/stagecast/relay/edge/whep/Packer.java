@@ -2,7 +2,7 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.OpusFrames;
-import com.stagecast.relay.media.voice.Pace;
+import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Timing;

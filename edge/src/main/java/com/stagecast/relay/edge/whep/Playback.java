@@ -11,8 +11,9 @@ import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.media.roster.Reservation;
-import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.media.voice.local.LocalListeners;
+import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -222,7 +223,7 @@ public final class Playback {
         }
     }
 
-    private final class Adoption implements LocalListeners.Events {
+    private final class Adoption implements SeatEvents {
         private final OwnedCohort cohort;
         private final Player player;
 
@@ -249,7 +250,7 @@ public final class Playback {
         }
     }
 
-    private final class Application implements LocalListeners.Events {
+    private final class Application implements SeatEvents {
         private final Client client;
         private final long turnNs;
 

@@ -6,7 +6,7 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.edge.webrtc.Connection;
-import com.stagecast.relay.media.voice.LocalListeners;
+import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.session.Timers;
-import com.stagecast.relay.media.voice.Pace;
+import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Env;
 import java.util.LinkedHashMap;
 import java.util.Map;

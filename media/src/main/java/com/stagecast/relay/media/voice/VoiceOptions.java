@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.media.voice.load.Pace;
+
 /**
  * How a voice server sends.
  *

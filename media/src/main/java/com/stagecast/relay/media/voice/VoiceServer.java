@@ -7,6 +7,24 @@ import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
+import com.stagecast.relay.media.voice.admission.Admission;
+import com.stagecast.relay.media.voice.credential.Credentials;
+import com.stagecast.relay.media.voice.credential.Receipts;
+import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.FanOut;
+import com.stagecast.relay.media.voice.delivery.Wards;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.load.Panel;
+import com.stagecast.relay.media.voice.load.ThreadPace;
+import com.stagecast.relay.media.voice.local.LocalListeners;
+import com.stagecast.relay.media.voice.remote.RemoteListeners;
+import com.stagecast.relay.media.voice.room.Audiences;
+import com.stagecast.relay.media.voice.room.DeadAir;
+import com.stagecast.relay.media.voice.room.Egress;
+import com.stagecast.relay.media.voice.seat.Round;
+import com.stagecast.relay.media.voice.seat.Rules;
+import com.stagecast.relay.media.voice.seat.Seat;
+import com.stagecast.relay.media.voice.seat.Seats;
 import com.stagecast.relay.media.vote.Second;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -24,10 +42,13 @@ public final class VoiceServer implements Machine {
     private final Roster roster;
     private final Absences absences;
     private final Pace pace;
+    private final Panel panel;
     private final FanOut fanOut;
     private final ThreadPace threadPace;
     private final Audiences audiences;
     private final Seats seats;
+    private final Round round;
+    private final DeadAir deadAir;
     private final Admission admission;
     private final Door door;
     private final RemoteListeners remote;
@@ -46,20 +67,23 @@ public final class VoiceServer implements Machine {
         roster = new Roster(context, mesh);
         absences = new Absences(env, mesh, context.self().name());
         roster.standbys().setSuspects(absences::isGone);
-        pace = new Pace(env.counters(), options);
+        pace = new Pace(env.counters(), options.framesPerDatagram());
+        panel = new Panel(env.random());
         fanOut = new FanOut(env, pace);
         threadPace = new ThreadPace(pace);
         audiences = new Audiences(env, mesh, fanOut, new Wards(env, absences));
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
-        seats = new Seats(env, audiences, roster, rules, new Renewals(context, mesh, audiences));
+        seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
+        round = new Round(env, seats, rules);
+        deadAir = new DeadAir(env.counters(), audiences, roster.peers());
         admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace);
         door = new Door(context, mesh, roster.peers());
-        remote = new RemoteListeners(context, mesh.catalog(), admission, seats, pace, roster.standbys(), door);
+        remote = new RemoteListeners(env, mesh.catalog(), admission, seats, pace, panel, door);
         local = new LocalListeners(env, admission, seats, rules);
         egress = new Egress(env.counters(), audiences, roster.peers(), mesh.catalog());
         second = new Second(env, mesh, context.self());
         mesh.serve(remote);
-        mesh.feed().watch(seats::onChange);
+        mesh.feed().watch(round::onChange);
     }
 
     public Mesh mesh() {
@@ -87,7 +111,7 @@ public final class VoiceServer implements Machine {
     }
 
     public Receipts receipts() {
-        return seats.renewals.receipts;
+        return seats.credentials.receipts;
     }
 
     public ThreadPace threadPace() {
@@ -108,28 +132,31 @@ public final class VoiceServer implements Machine {
     public long onTick() {
         long nowNs = env.nowNs();
         if (nowNs >= stepAtNs) {
-            stepAtNs = nowNs + Seats.STEP_NS;
+            stepAtNs = nowNs + Pace.STEP_NS;
             step(nowNs);
         }
         absences.onTick(nowNs);
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
         dueNs = Math.min(dueNs, second.onTick());
-        boolean hasMore = fanOut.sendSlice(seats.count(Seat.State.SEATED));
+        boolean hasMore = fanOut.sendSlice(seats.table.count(Seat.State.SEATED));
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
-        return hasMore ? nowNs : seats.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
+        return hasMore ? nowNs : seats.table.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
     }
 
     private void step(long nowNs) {
-        int seated = seats.count(Seat.State.SEATED);
+        int seated = seats.table.count(Seat.State.SEATED);
         double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
         pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
-        pace.onSeats(seated, seats.count(Seat.State.JOINING));
-        pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), remote.panel.sharedNs(), growth, nowNs);
+        pace.onSeats(seated, seats.table.count(Seat.State.JOINING));
+        pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), panel.sharedNs(), growth, nowNs);
         admission.step(nowNs);
-        seats.step(nowNs);
-        seats.renewals.step(nowNs);
+        deadAir.step(nowNs);
+        round.step(nowNs);
+        seats.credentials.step(nowNs);
         remote.step(nowNs);
+        pace.onQueueOfAll(
+                panel.sharedNs(seats.table.reporters() + seats.table.strained(), seats.table.count(Seat.State.SEATED)));
         egress.step(nowNs);
         boolean fed = audiences.isAnyFeedAlive();
         roster.setFeedAlive(fed);
@@ -137,11 +164,11 @@ public final class VoiceServer implements Machine {
         // rest.
         roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested() || !fed);
         roster.peers().setOverworked(pace.lacksTimeFor(growth));
-        boolean hasListeners = seated + seats.count(Seat.State.STANDING_BY) > 0;
+        boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
                 fed,
                 pace.lagNs(),
-                pace.cycle() * Broadcast.USUAL_FRAME_NS + Broadcast.GRACE_NS);
+                pace.cycle() * Pace.USUAL_FRAME_NS + Broadcast.GRACE_NS);
     }
 }

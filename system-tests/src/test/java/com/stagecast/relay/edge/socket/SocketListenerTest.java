@@ -8,8 +8,8 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.edge.socket.SimSockets.Line;
-import com.stagecast.relay.media.voice.LocalListeners;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -116,7 +116,7 @@ class SocketListenerTest {
     }
 
     /** The seat of a stock WHEP player. */
-    private final class Unmoved implements LocalListeners.Events {
+    private final class Unmoved implements SeatEvents {
         boolean asked;
 
         Unmoved(int number) {

@@ -1,0 +1,72 @@
+package com.stagecast.relay.media.stream;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one stream of a room's two lanes. The first copy wins, and a hole waits a while for the other lane. */
+public final class LaneMerge {
+    /** Lanes may be 100 ms apart, and a hole shows as little as 2.5 ms after it was due. */
+    public static final long HOLD_NS = 120 * Timing.MS;
+
+    /** A frame is not held beyond this age, which leaves it time to reach a listener. */
+    private static final long OLDEST_HELD_NS = 300 * Timing.MS;
+
+    private final Sequencer sequencer = new Sequencer();
+    private final Counter firstOnA;
+    private final Counter firstOnB;
+    private final Counter copies;
+    private final Counter fenced;
+    private final Counter holes;
+    private boolean afterOutage;
+
+    public LaneMerge(Counters counters) {
+        firstOnA = counters.get("lane_first_total:a");
+        firstOnB = counters.get("lane_first_total:b");
+        copies = counters.dropped("second_copy");
+        fenced = counters.dropped("fenced");
+        holes = counters.get("holes_in_both_lanes_total");
+    }
+
+    /** Both lanes are out, or were not read in time, so what is missing before the next frame will come by neither. */
+    public void onOutage() {
+        afterOutage = true;
+    }
+
+    /** Says whether the frame's turn has come. If it has to wait, a copy is kept for {@link #poll}. */
+    public boolean offer(FrameBuffer frame, long nowNs) {
+        Sequencer.Verdict passed = sequencer.pass(frame);
+        long untilNs = afterOutage ? nowNs : Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
+        Counter outcome =
+                switch (passed != null ? passed : sequencer.offer(frame.toFrame(), Mark.before(frame), untilNs)) {
+                    case TAKEN -> frame.lane() == Lane.A ? firstOnA : firstOnB;
+                    case COPY -> copies;
+                    case FENCED -> fenced;
+                };
+        outcome.increment();
+        afterOutage &= outcome == copies || outcome == fenced;
+        return passed == Sequencer.Verdict.TAKEN;
+    }
+
+    public @Nullable Frame poll(long nowNs) {
+        if (!sequencer.isReady(nowNs)) {
+            return null;
+        }
+        Mark last = sequencer.mark();
+        Frame frame = sequencer.poll(nowNs);
+        if (frame != null && !last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
+            holes.increment();
+        }
+        return frame;
+    }
+
+    public long dueNs() {
+        return sequencer.dueNs();
+    }
+}

@@ -1,0 +1,226 @@
+package com.stagecast.relay.media.voice.admission;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.mesh.Guests;
+import com.stagecast.relay.core.token.Bearer;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.media.roster.Roster;
+import com.stagecast.relay.media.voice.credential.Credentials;
+import com.stagecast.relay.media.voice.credential.Pass;
+import com.stagecast.relay.media.voice.credential.Receipts;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.seat.Rules;
+import com.stagecast.relay.media.voice.seat.Seat;
+import com.stagecast.relay.media.voice.seat.Seats;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way in. A join has its token checked off the thread, reserves a seat, waits for the room's feed, and is committed
+ * by the directory; only then is it acknowledged. Every stage is bounded, and every way out of one frees the seat.
+ */
+public final class Admission {
+    /** About 100 ms of key exchanges and signature checks for one core. More would only wait. */
+    private static final int MAX_CHECKING = 384;
+
+    /** A second of a stampede, which is longer than a healthy commit takes. */
+    private static final int MAX_JOINING = 2048;
+
+    /** A cell that cannot get the room refuses in time for the listener to try another. */
+    private static final long FEED_WAIT_NS = Timing.SECOND;
+
+    /** After an outage that all cells shared, those who were looking for a better one must find their own back first. */
+    private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
+
+    private final Env env;
+    private final Catalog catalog;
+    private final Roster roster;
+    private final Rules rules;
+    private final Seats seats;
+    private final Pace pace;
+    private final Turns turns = new Turns();
+    private final Repeats repeats = new Repeats();
+    private List<Unfed> unfed = new ArrayList<>();
+    private int checking;
+
+    /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
+    public interface Applicant {
+        boolean isWaiting();
+
+        /** Makes the seat, which hears the rest. */
+        Seat seatFor(Pass pass);
+
+        void refuse(Reason reason);
+
+        /** Its token has been shown too often, which counts against its host as a bad one does. */
+        default void refuseRepeat() {
+            refuse(Reason.OVERLOADED);
+        }
+    }
+
+    private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
+
+    public Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, Pace pace) {
+        this.env = context.env();
+        this.catalog = catalog;
+        this.roster = roster;
+        this.rules = rules;
+        this.seats = seats;
+        this.pace = pace;
+    }
+
+    /** How long a listener who was turned away for this reason should wait, or 0 if waiting will not help. */
+    public static int retryMs(Reason reason) {
+        return switch (reason) {
+            case OVERLOADED -> 500;
+            case UNAVAILABLE, NO_SUCH_ROOM -> 250;
+            case DRAINING, WRONG_SERVER -> 50;
+            default -> 0;
+        };
+    }
+
+    /** 0 if a join can be taken, given how many hellos are being decrypted, and otherwise how long until its turn. */
+    public long busyForNs(int opening) {
+        long nowNs = env.nowNs();
+        boolean hasTime = opening + checking < MAX_CHECKING && !pace.isBehind();
+        if (!isFull() && hasTime && seats.table.count(Seat.State.JOINING) < MAX_JOINING) {
+            return 0;
+        }
+        pace.share.onRefusal();
+        if (seats.isFull()
+                && (roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1)) {
+            return Guests.ELSEWHERE;
+        }
+        if (!seats.isFull()) {
+            pace.onRush();
+        }
+        roster.peers().intake().onTurnedAway(!turns.isExhausted(nowNs));
+        return turns.next(nowNs);
+    }
+
+    /** The same for a ticket, which is cheap and may be what keeps a listener hearing. */
+    public long busyForTicketNs() {
+        return seats.isFullOfStandbys() ? Timing.SECOND : 0;
+    }
+
+    /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
+    public void join(JoinRequest request, long begunNs, Applicant applicant) {
+        long key = Repeats.keyOf(request.token());
+        if (repeats.isSpent(key, env.nowNs())) {
+            env.post(() -> refuseRepeat(applicant));
+            return;
+        }
+        checking++;
+        pace.share.onJoin();
+        roster.peers().intake().onTaken();
+        seats.credentials.receipts.check(request.token(), request.receipt(), checked -> {
+            checking--;
+            if (checked.bearer().claims() != null && !repeats.trySpend(key, env.nowNs())) {
+                refuseRepeat(applicant);
+            } else if (applicant.isWaiting()) {
+                Reason objection = switch (checked.bearer().judge(catalog, Claims.Access.LISTENER)) {
+                    case Bearer.Refused(Reason reason) -> reason;
+                    case Bearer.Admitted admitted -> reserve(admitted, request.token(), checked, begunNs, applicant);
+                };
+                if (objection != null) {
+                    refuse(applicant, objection);
+                }
+            }
+        });
+    }
+
+    /** Opens a standby for a pass that a server of this cell issued. Null if it was refused. */
+    public @Nullable Seat standBy(Credentials.Shown shown, Applicant applicant) {
+        if (!applicant.isWaiting()) {
+            return null;
+        }
+        pace.share.onStandby();
+        Pass pass = shown.pass();
+        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
+        objection = objection != null ? objection : seats.credentials.objection(shown);
+        if (objection != null) {
+            refuse(applicant, objection);
+            return null;
+        }
+        Seat seat = applicant.seatFor(pass);
+        seat.renewedNs = shown.renewedNs();
+        return seats.standBy(seat) ? seat : null;
+    }
+
+    public void refuse(Applicant applicant, Reason reason) {
+        seats.count("refused_total:", reason);
+        applicant.refuse(reason);
+    }
+
+    private void refuseRepeat(Applicant applicant) {
+        if (applicant.isWaiting()) {
+            env.counters().dropped("token_repeated").increment();
+            applicant.refuseRepeat();
+        }
+    }
+
+    /** Moves on the joins that wait for a feed. */
+    public void step(long nowNs) {
+        repeats.step(nowNs);
+        if (checking == 0) {
+            roster.peers().intake().onIdle();
+        }
+        if (!isFull()) {
+            turns.onRoom(nowNs);
+        }
+        if (!unfed.isEmpty()) {
+            List<Unfed> waiting = unfed;
+            unfed = new ArrayList<>();
+            waiting.forEach(join -> commit(join, nowNs));
+        }
+    }
+
+    private boolean isFull() {
+        return seats.isFull() || pace.isFull();
+    }
+
+    private @Nullable Reason reserve(
+            Bearer.Admitted admitted, String token, Receipts.Checked checked, long begunNs, Applicant applicant) {
+        Claims claims = admitted.claims();
+        Receipt shown = checked.receipt();
+        Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
+        long datedMs = rules.dateOf(admitted);
+        Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, checked.token());
+        Reason objection = rules.objection(pass);
+        if (objection != null || seats.isFull()) {
+            return objection != null ? objection : Reason.OVERLOADED;
+        }
+        Seat seat = applicant.seatFor(pass);
+        if (receipt == null) { // With one, it may be the older device that has only changed its cell.
+            seat.onToken(token);
+        }
+        seats.reserve(seat);
+        turns.onSeatTaken(env.nowNs());
+        commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
+        return null;
+    }
+
+    private void commit(Unfed join, long nowNs) {
+        Seat seat = join.seat();
+        if (seat.state() != Seat.State.JOINING) {
+            return;
+        }
+        boolean settled = join.receipt() == null || nowNs - seat.audience.outageNs >= AFTER_OUTAGE_NS;
+        if (catalog.room(seat.audience.room) == null) {
+            seats.close(seat, Reason.UNAVAILABLE); // Another room may have the name by now.
+        } else if (settled && seats.audiences.isFitToJoin(seat.audience.room)) {
+            seat.claim = roster.join(seat.audience.room, seat.participant, join.receipt(), join.begunNs(), seat);
+        } else if (nowNs >= join.untilNs()) {
+            seats.close(seat, Reason.UNAVAILABLE);
+        } else {
+            unfed.add(join);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package com.stagecast.relay.media.voice.credential;
+
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat.At;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.door.Renewal;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * Ends the tickets of a device that another has replaced. The directory tells only the server that held the seat, but
+ * the ticket opens any server of the cell, so that one tells the others. Past its bounds a ticket is left to lapse.
+ */
+public final class Replacements {
+    /** One datagram to each peer at most, which is some 100 seats a second however large a stampede is. */
+    private static final long TELL_EVERY_NS = 100 * Timing.MS;
+
+    private static final int TELLINGS = 3;
+    private static final int MAX_UNTOLD = 4096;
+    private static final int MAX_REMEMBERED = 32_768;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final SequencedMap<At, Long> lapsesNs = new LinkedHashMap<>();
+    private final Queue<Notice> untold = new ArrayDeque<>();
+    private Consumer<At> watcher = _ -> {};
+    private long tellAtNs;
+
+    private record Notice(At replaced, int tellingsLeft) {}
+
+    Replacements(Env env, Mesh mesh) {
+        this.env = env;
+        this.mesh = mesh;
+        mesh.on(Topic.REPLACEMENTS, (link, in) -> {
+            if (link.role() == Role.VOICE) {
+                in.list(At::read).forEach(this::onTold);
+            }
+        });
+    }
+
+    /** The watcher hears of each seat that another server reports as replaced. */
+    public void watch(Consumer<At> newWatcher) {
+        watcher = newWatcher;
+    }
+
+    /** A seat of this server has been replaced. */
+    public void add(Pass pass) {
+        remember(pass.assignment());
+        if (untold.size() < MAX_UNTOLD) {
+            untold.add(new Notice(pass.assignment(), TELLINGS));
+        } else {
+            env.counters().dropped("replacement_untold").increment();
+        }
+    }
+
+    boolean contains(Pass pass) {
+        return lapsesNs.containsKey(pass.assignment());
+    }
+
+    void step(long nowNs) {
+        while (!lapsesNs.isEmpty() && lapsesNs.firstEntry().getValue() <= nowNs) {
+            lapsesNs.pollFirstEntry();
+        }
+        if (nowNs >= tellAtNs && !untold.isEmpty()) {
+            tellAtNs = nowNs + TELL_EVERY_NS;
+            Writer out = new Writer().choice(Topic.REPLACEMENTS).list(nextToTell(), (to, each) -> each.write(to));
+            mesh.links(Role.VOICE).forEach(peer -> peer.send(out));
+        }
+    }
+
+    private List<At> nextToTell() {
+        List<At> batch = new ArrayList<>();
+        int bytes = 0;
+        for (int left = untold.size(); left > 0; left--) {
+            bytes += DirectoryMessage.bytesOf(untold.element().replaced().seat());
+            if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
+                break;
+            }
+            Notice notice = untold.remove();
+            batch.add(notice.replaced());
+            if (notice.tellingsLeft() > 1) {
+                untold.add(new Notice(notice.replaced(), notice.tellingsLeft() - 1));
+            }
+        }
+        return batch;
+    }
+
+    private void onTold(At replaced) {
+        remember(replaced);
+        watcher.accept(replaced);
+    }
+
+    private void remember(At replaced) {
+        lapsesNs.putLast(replaced, env.nowNs() + Renewal.LIFE_MS * Timing.MS);
+        if (lapsesNs.size() > MAX_REMEMBERED) {
+            lapsesNs.pollFirstEntry();
+        }
+    }
+}

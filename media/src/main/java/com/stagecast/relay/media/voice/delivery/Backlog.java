@@ -1,0 +1,103 @@
+package com.stagecast.relay.media.voice.delivery;
+
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** A room's merged frames that are still in time. Each has an index, which counts up without holes. */
+public final class Backlog {
+    /** Its length is a power of two, and its buffers are used again. */
+    private FrameBuffer[] ring = {new FrameBuffer()};
+
+    private long[] addedNs = new long[1];
+    private long start;
+    private long end;
+    private Mark beforeFirst = Mark.NONE;
+
+    void add(FrameBuffer frame, long nowNs) {
+        if (end == 0) {
+            beforeFirst = Mark.before(frame); // which a listener's last server may still deliver
+        }
+        if (end - start == ring.length) {
+            grow();
+        }
+        addedNs[(int) end & (ring.length - 1)] = nowNs;
+        get(end++).set(frame);
+        expire(nowNs);
+    }
+
+    public void expire(long nowNs) {
+        while (start < end && (get(start).isTooOld(nowNs) || end - start > Sequencer.MAX_WAITING)) {
+            start++;
+            beforeFirst = Mark.NONE;
+        }
+    }
+
+    long start() {
+        return start;
+    }
+
+    long end() {
+        return end;
+    }
+
+    /** Good until the next {@link #add}. */
+    FrameBuffer get(long index) {
+        return ring[(int) index & (ring.length - 1)];
+    }
+
+    /** The frame before an index, or {@link Mark#NONE} if that is too old to wait for. */
+    Mark before(long index) {
+        return new Mark(grantBefore(index), sequenceBefore(index));
+    }
+
+    long grantBefore(long index) {
+        return index > start ? get(index - 1).grant() : beforeFirst.grant();
+    }
+
+    long sequenceBefore(long index) {
+        return index > start ? get(index - 1).sequence() : beforeFirst.sequence();
+    }
+
+    /** The index of the first frame after a mark. */
+    long after(Mark mark) {
+        long index = end;
+        while (index > start && get(index - 1).isAfter(mark.grant(), mark.sequence())) {
+            index--;
+        }
+        return index;
+    }
+
+    long addedNs(long index) {
+        return addedNs[(int) index & (ring.length - 1)];
+    }
+
+    /** The index of the first frame that came at or after a time. */
+    long firstSince(long timeNs) {
+        long index = end;
+        while (index > start && addedNs(index - 1) >= timeNs) {
+            index--;
+        }
+        return index;
+    }
+
+    public List<Frame> frames() {
+        return LongStream.range(start, end)
+                .mapToObj(index -> get(index).toFrame())
+                .toList();
+    }
+
+    private void grow() {
+        FrameBuffer[] longer = new FrameBuffer[2 * ring.length];
+        long[] longerNs = new long[longer.length];
+        for (long index = start; index < start + longer.length; index++) {
+            longerNs[(int) index & (longer.length - 1)] = addedNs(index);
+            longer[(int) index & (longer.length - 1)] = index < end ? get(index) : new FrameBuffer();
+        }
+        ring = longer;
+        addedNs = longerNs;
+    }
+}

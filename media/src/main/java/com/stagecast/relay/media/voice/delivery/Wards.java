@@ -1,0 +1,48 @@
+package com.stagecast.relay.media.voice.delivery;
+
+import com.stagecast.relay.media.roll.Absences;
+import com.stagecast.relay.protocol.env.Env;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The listeners that this server stands by for, in waves by the server that they sit on. While that one is absent its
+ * waves play, unasked. So a failover costs no request, and no more work than the audio itself.
+ */
+public final class Wards implements Absences.Watcher {
+    private final Env env;
+    private final Absences absences;
+    private final Map<String, Set<Wave>> byServer = new HashMap<>();
+
+    public Wards(Env env, Absences absences) {
+        this.env = env;
+        this.absences = absences;
+        absences.watch(this);
+    }
+
+    void add(Wave wave) {
+        byServer.computeIfAbsent(wave.behind, _ -> new LinkedHashSet<>()).add(wave);
+        wave.plays = absences.isAbsent(wave.behind);
+    }
+
+    void remove(Wave wave) {
+        byServer.computeIfPresent(wave.behind, (_, waves) -> waves.remove(wave) && waves.isEmpty() ? null : waves);
+    }
+
+    @Override
+    public void onAbsent(String server, long owedSinceNs) {
+        wavesOf(server).forEach(wave -> wave.schedule.start(wave, owedSinceNs, env.nowNs()));
+    }
+
+    @Override
+    public void onPresent(String server, boolean restarted) {
+        wavesOf(server).forEach(wave -> wave.schedule.stop(wave, restarted, env.nowNs()));
+    }
+
+    private List<Wave> wavesOf(String server) {
+        return List.copyOf(byServer.getOrDefault(server, Set.of()));
+    }
+}

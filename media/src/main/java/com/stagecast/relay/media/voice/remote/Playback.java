@@ -1,0 +1,157 @@
+package com.stagecast.relay.media.voice.remote;
+
+import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.media.voice.delivery.Wave;
+import com.stagecast.relay.media.voice.seat.Seat;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** What one native listener is sent: its room's audio, cover while its own server is in doubt, and repairs. */
+final class Playback extends Wave.Member {
+    private static final long COVER_NS = Request.COVER_MS * Timing.MS;
+
+    /** More than jitter, and than a request waits in a busy socket. */
+    private static final long STALE_COVER_NS = 150 * Timing.MS;
+
+    /** A listener may have the server read or send 100 datagrams a second, and a second's worth at once. */
+    private static final Allowance.Rate ALLOWANCE = new Allowance.Rate(10 * Timing.MS, Timing.SECOND);
+
+    /** Stands for the server of a listener who has none. No node has this name, so it is never absent. */
+    static final String NOBODY = "?";
+
+    private final Shared server;
+    private final Seat seat;
+    private long spentUntilNs;
+    private long coverEndNs;
+    private long staleUntilNs;
+    private String behind = NOBODY;
+    private boolean inDoubt;
+    private byte repeats;
+
+    Playback(Shared server, Seat seat, Session session) {
+        super(session, server.env().random());
+        this.server = server;
+        this.seat = seat;
+    }
+
+    @Override
+    protected boolean isStandby() {
+        return seat.state() == Seat.State.STANDING_BY;
+    }
+
+    /** The server whose absence starts this listener's audio. */
+    String behind() {
+        return behind;
+    }
+
+    /** Takes the name of the listener's server. Without one, it is covered at once. */
+    void standBy(String itsServer, long nowNs) {
+        behind = server.nameOf(itsServer, NOBODY);
+        coverEndNs = itsServer.isEmpty() ? nowNs + COVER_NS : 0;
+    }
+
+    void onPing(Request.Ping ping) {
+        repeats = (byte) ping.repeats();
+        behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
+    }
+
+    /** Counts a datagram against the listener's allowance, and says whether it was within it. */
+    boolean spend(long nowNs) {
+        if (ALLOWANCE.isSpent(spentUntilNs, nowNs)) {
+            server.env().counters().dropped("over_allowance").increment();
+            return false;
+        }
+        spentUntilNs = ALLOWANCE.spend(spentUntilNs, nowNs);
+        return true;
+    }
+
+    /** One whom its server has forgotten is played to for long enough to take a seat here. */
+    @Override
+    protected void onWaveStops(boolean forgotten, long nowNs) {
+        coverEndNs = forgotten ? nowNs + 2 * COVER_NS : coverEndNs;
+        if (nowNs < coverEndNs) {
+            place("", nowNs);
+        }
+    }
+
+    /** A request that a stalled link has held back is followed by its server's audio, which was held back too. So are those behind it. */
+    void onCover(Request.Cover cover, long nowNs) {
+        if (cover.arrivesUs() != 0 && cover.arrivesUs() < (nowNs - STALE_COVER_NS) / 1000) {
+            staleUntilNs = nowNs + STALE_COVER_NS / 2;
+        }
+        if (nowNs < staleUntilNs) {
+            server.env().counters().dropped("stale_cover").increment();
+        } else {
+            cover(cover.after(), nowNs);
+        }
+    }
+
+    /** To a listener who is already being played to, it is only a renewal, so a crowd that asks costs little. */
+    void cover(Mark after, long nowNs) {
+        if (plays()) {
+            coverEndNs = nowNs + COVER_NS;
+        } else if (server.pace().isBusy()) {
+            // The cell would have noticed a death. Overload explains the listener's doubt, and a second stream would
+            // make it worse.
+            server.env().counters().dropped("cover_while_busy").increment();
+        } else {
+            coverEndNs = nowNs + COVER_NS;
+            place(nowNs);
+            spentUntilNs += ALLOWANCE.costNs() * seat.audience.broadcast.cover(this, after, nowNs);
+            server.env().counters().get("covers_total").increment();
+        }
+    }
+
+    void onResend(Request.Resend resend, long nowNs) {
+        if (server.pace().isBusy()) {
+            server.env().counters().dropped("resend_while_busy").increment();
+        } else {
+            server.env().counters().get("resends_total").increment();
+            catchUp(resend.after(), resend.upTo(), nowNs);
+        }
+    }
+
+    void catchUp(Mark after, Mark upTo, long nowNs) {
+        spentUntilNs += ALLOWANCE.costNs() * seat.audience.broadcast.catchUp(this, after, upTo, nowNs);
+    }
+
+    void endCover(long nowNs) {
+        coverEndNs = 0;
+        place(nowNs);
+    }
+
+    /** Holds its audio back until {@link #onStillThere}. */
+    void doubt(long nowNs) {
+        inDoubt = true;
+        place(nowNs);
+    }
+
+    void onStillThere(Mark after, long nowNs) {
+        if (inDoubt) {
+            inDoubt = false;
+            place(nowNs);
+            if (!after.equals(Mark.NONE)) {
+                catchUp(after, Mark.LAST, nowNs);
+            }
+        }
+    }
+
+    /** Puts it in the wave that fits its state. */
+    void place(long nowNs) {
+        place(
+                (seat.state() == Seat.State.SEATED && !inDoubt) || (nowNs < coverEndNs && !playsUnasked())
+                        ? ""
+                        : behind,
+                nowNs);
+    }
+
+    private void place(String waitingFor, long nowNs) {
+        boolean moved = seat.audience.broadcast.place(this, repeats, waitingFor, nowNs);
+        recount();
+        if (moved) {
+            server.seats().audiences.wake(seat.audience, nowNs);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package com.stagecast.relay.media.voice.room;
+
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.media.stream.FrameSink;
+import com.stagecast.relay.media.stream.LaneMerge;
+import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.FanOut;
+import com.stagecast.relay.media.voice.delivery.Wards;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rooms that this server carries. Each is subscribed while somebody needs it, and leaves nothing behind. */
+public final class Audiences implements FrameSink {
+    /** Timers of many rooms share one pass over them. */
+    private static final long PASS_INTERVAL_NS = 2 * Timing.MS;
+
+    /** Outlasts every frame in flight, so a room that is opened again cannot repeat or reorder one. */
+    private static final long LINGER_NS = 2 * Timing.SECOND;
+
+    /** Longer than a subscription takes to start. */
+    private static final long OUTAGE_NS = 200 * Timing.MS;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final CellFeed feed;
+    private final FanOut fanOut;
+    private final Wards wards;
+    private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
+    private final List<Audience> all = new ArrayList<>();
+
+    /** When each of {@link #all} is due. A pass over thousands of rooms then touches only those that are. */
+    private final LongList duesNs = new LongArrayList();
+
+    private final Counter rooms;
+    private final Counter frameAgeMs;
+    private long dueNs = Long.MAX_VALUE;
+
+    public Audiences(Env env, Mesh mesh, FanOut fanOut, Wards wards) {
+        this.env = env;
+        this.mesh = mesh;
+        this.fanOut = fanOut;
+        this.wards = wards;
+        frameAgeMs = env.counters().get(Vitals.FRAME_AGE_GAUGE);
+        feed = new CellFeed(env, mesh, this);
+        rooms = env.counters().get("rooms");
+    }
+
+    public @Nullable Audience find(long room) {
+        return byRoom.get(room);
+    }
+
+    /** Keeps a room subscribed until {@link #release}. */
+    public Audience acquire(long room) {
+        Audience audience = byRoom.get(room);
+        if (audience == null) {
+            audience = new Audience(room, new LaneMerge(env.counters()), new Broadcast(fanOut, wards, env.random()));
+            byRoom.put(room, audience);
+            audience.index = all.size();
+            all.add(audience);
+            duesNs.add(0);
+            rooms.set(all.size());
+            feed.want(room);
+            audience.attendance.excuse(env.nowNs());
+            wake(audience, 0);
+        }
+        audience.users++;
+        return audience;
+    }
+
+    public void release(Audience audience) {
+        audience.users--;
+        audience.usedNs = env.nowNs();
+    }
+
+    /** Frames are proof enough, and come sooner after a subscription than the bridges' word does. */
+    public boolean isFeedAlive(long room) {
+        Audience audience = byRoom.get(room);
+        return (audience != null && env.nowNs() - audience.fedNs < CellFeed.LONGEST_QUIET_NS) || feed.isAlive(room);
+    }
+
+    /** After a cut, word of a feed comes sooner than the catalog's news, by which a name may mean another room. */
+    public boolean isFitToJoin(long room) {
+        return isFeedAlive(room) && mesh.links(Role.BRIDGE).stream().anyMatch(Link::isInStep);
+    }
+
+    /** False if this server carries open rooms, and gets none of them. */
+    public boolean isAnyFeedAlive() {
+        boolean anyOpen = false;
+        for (int i = 0; i < all.size(); i++) {
+            if (isFeedAlive(all.get(i).room)) {
+                return true;
+            }
+            anyOpen |= !all.get(i).ended;
+        }
+        return !anyOpen;
+    }
+
+    /** Has the room looked at by the given time. */
+    public void wake(Audience audience, long byNs) {
+        duesNs.set(audience.index, Math.min(duesNs.getLong(audience.index), byNs));
+        dueNs = Math.min(dueNs, byNs);
+    }
+
+    public long onTick(long nowNs) {
+        if (nowNs >= dueNs) {
+            dueNs = Long.MAX_VALUE;
+            for (int i = all.size() - 1; i >= 0; i--) {
+                long roomDueNs = duesNs.getLong(i);
+                dueNs = Math.min(dueNs, nowNs >= roomDueNs ? tend(all.get(i), nowNs) : roomDueNs);
+            }
+            dueNs = Math.max(dueNs, nowNs + PASS_INTERVAL_NS);
+        }
+        return Math.min(dueNs, feed.onTick());
+    }
+
+    @Override
+    public void onSpeakerPresent(long room) {
+        Audience audience = byRoom.get(room);
+        if (audience != null) {
+            audience.attendance.excuse(env.nowNs());
+        }
+    }
+
+    @Override
+    public int listeners(long room) {
+        Audience audience = byRoom.get(room);
+        return audience == null ? 0 : audience.users;
+    }
+
+    @Override
+    public void onFrame(long room, FrameBuffer frame) {
+        frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
+        Audience audience = byRoom.get(room);
+        if (audience != null) {
+            long nowNs = env.nowNs();
+            audience.fedNs = nowNs;
+            audience.attendance.excuse(nowNs);
+            audience.offer(frame, nowNs);
+            wake(audience, Math.min(audience.merge.dueNs(), nowNs + Broadcast.GRACE_NS));
+        }
+    }
+
+    /** Returns when the room is next due. */
+    private long tend(Audience audience, long nowNs) {
+        if (audience.users == 0 && nowNs - audience.usedNs >= LINGER_NS) {
+            remove(audience);
+            return nowNs;
+        }
+        Room room = mesh.catalog().room(audience.room);
+        audience.ended = room == null;
+        audience.release(nowNs);
+        // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
+        boolean alive = audience.ended || isFeedAlive(audience.room);
+        audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
+        long wasDueNs = duesNs.getLong(audience.index);
+        if (!alive || (wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS)) { // or the process has stood still
+            audience.merge.onOutage();
+        }
+        if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
+            audience.outageNs = nowNs;
+        }
+        audience.broadcast.speaker = audience.attendance.look(room, alive, nowNs);
+        long nextNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
+        duesNs.set(audience.index, nextNs);
+        return nextNs;
+    }
+
+    private void remove(Audience audience) {
+        Audience last = all.getLast();
+        all.set(audience.index, last);
+        duesNs.set(audience.index, duesNs.getLong(last.index));
+        last.index = audience.index;
+        all.removeLast();
+        duesNs.removeLong(all.size());
+        byRoom.remove(audience.room);
+        rooms.set(all.size());
+        feed.drop(audience.room);
+    }
+}

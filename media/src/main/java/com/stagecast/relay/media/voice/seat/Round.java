@@ -1,0 +1,109 @@
+package com.stagecast.relay.media.voice.seat;
+
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.media.voice.credential.Credentials;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Queue;
+
+/** Visits every seat twice a second, a few at a time, for what concerns many at once: leases, a drain or a room's end. */
+public final class Round {
+    private static final int STEPS_PER_ROUND = 25;
+
+    /** A drain asks this many listeners a second to move, or more if its deadline is near. */
+    private static final int MOVES_PER_SECOND = 1000;
+
+    /** A second and a half, which is longer than a feed seems alive, or the registry in touch, after a cut. */
+    private static final int ROUNDS_TO_KNOW_OF_REMOVALS = 4;
+
+    private final Env env;
+    private final Seats seats;
+    private final Rules rules;
+    private final Queue<Seat> round;
+    private int leftInRound;
+    private int stepsLeft;
+    private int roundsToCheckRemovals;
+
+    public Round(Env env, Seats seats, Rules rules) {
+        this.env = env;
+        this.seats = seats;
+        this.rules = rules;
+        round = seats.table.round;
+    }
+
+    public void onChange(CatalogFeed.Change change) {
+        if (change.entry() == null) {
+            roundsToCheckRemovals = 2; // the rest of this round, and a whole one
+        } else if (change.entry() instanceof RemovedParticipant removed) {
+            seats.onRemoved(removed);
+        }
+    }
+
+    /** Visits the next few seats. It is called every {@link Pace#STEP_NS}. */
+    public void step(long nowNs) {
+        if (seats.standbys().step()) {
+            round.stream().filter(seat -> seat.state() == Seat.State.SEATED).forEach(seat -> seat.tend(nowNs));
+        }
+        if (stepsLeft == 0) {
+            stepsLeft = STEPS_PER_ROUND;
+            leftInRound = round.size();
+            roundsToCheckRemovals = Math.max(-1, roundsToCheckRemovals - 1);
+        }
+        int visits = Math.ceilDiv(leftInRound, stepsLeft--);
+        leftInRound -= visits;
+        long drainByMs = rules.drainByMs();
+        long leftMs = drainByMs == 0 ? Long.MAX_VALUE : drainByMs - env.wallMs();
+        long moves =
+                Math.max(MOVES_PER_SECOND, 4000L * round.size() / Math.max(1, leftMs)) * Pace.STEP_NS / Timing.SECOND;
+        for (; visits > 0; visits--) {
+            Seat seat = round.remove();
+            if (seat.state() == Seat.State.SEATED || seat.state() == Seat.State.STANDING_BY) {
+                visit(seat, leftMs <= 0, nowNs);
+            }
+            if (seat.state() == Seat.State.SEATED && (moves > 0 || seat.wasAskedToMove)) {
+                boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
+                boolean asks = leaveCell || drainByMs != 0;
+                // Asking again is free, or those who cannot move would keep the rest from being asked.
+                moves -= asks && !seat.wasAskedToMove ? 1 : 0;
+                seat.wasAskedToMove = asks;
+                if (asks) {
+                    seat.askToMove(leaveCell);
+                }
+            }
+            if (seat.state() != Seat.State.CLOSED) {
+                round.add(seat);
+            }
+        }
+    }
+
+    private void visit(Seat seat, boolean drainIsOver, long nowNs) {
+        if (seat.audience.ended) {
+            seats.close(seat, Reason.ROOM_ENDED);
+        } else if (roundsToCheckRemovals >= 0 && rules.isRemoved(seat.pass())) {
+            seats.close(seat, Reason.REMOVED);
+        } else if (seat.state() == Seat.State.STANDING_BY && Credentials.hasLapsed(seat.renewedNs, nowNs)) {
+            seats.close(seat, Reason.TOKEN_EXPIRED);
+        } else if (drainIsOver) {
+            seats.close(seat, Reason.DRAINING);
+        } else {
+            tightenDate(seat);
+            seat.tend(nowNs);
+            if (seat.state() == Seat.State.STANDING_BY) {
+                seats.listWhilePlaying(seat, nowNs);
+            }
+        }
+    }
+
+    private void tightenDate(Seat seat) {
+        if (seat.roundsFed < ROUNDS_TO_KNOW_OF_REMOVALS) {
+            boolean isInformed = rules.isUpToDate() && seats.audiences.isFeedAlive(seat.audience.room);
+            seat.roundsFed = (byte) (isInformed ? seat.roundsFed + 1 : 0);
+            if (seat.roundsFed == ROUNDS_TO_KNOW_OF_REMOVALS) {
+                seat.issuedAtMs = rules.strictDateOf(seat.pass());
+            }
+        }
+    }
+}

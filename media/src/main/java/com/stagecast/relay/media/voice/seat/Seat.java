@@ -1,0 +1,152 @@
+package com.stagecast.relay.media.voice.seat;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.media.roster.Claim;
+import com.stagecast.relay.media.voice.credential.Pass;
+import com.stagecast.relay.media.voice.room.Audience;
+import com.stagecast.relay.protocol.door.Receipt;
+import com.stagecast.relay.protocol.wire.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One listener's standing with this server, from its join to its end. Only its {@link Owner} changes it. A listener has two,
+ * counting its standby, and 1 KiB for both besides its token: so a seat holds plain fields, and objects only for what passes.
+ */
+public abstract class Seat implements Claim.Holder {
+    private static final State[] STATES = State.values();
+    private static final byte[] NO_TOKEN = {};
+
+    public final Audience audience;
+    public final String participant;
+    long generation;
+
+    public @Nullable Claim claim;
+
+    /** When its newest ticket was issued. A standby lasts as long as that does. */
+    public long renewedNs;
+
+    /** Rises in each round in which it stands by and plays, and falls in the others. */
+    byte roundsPlayed;
+
+    /** How many rounds running its room has been fed, counted only until its date has been made strict. */
+    byte roundsFed;
+
+    long issuedAtMs;
+
+    /** Whether the present drain has asked it to move. */
+    boolean wasAskedToMove;
+
+    /** Whether its edge has found that audio reaches it late or not at all. */
+    boolean strained;
+
+    private final long token;
+    private byte[] wholeToken = NO_TOKEN; // the proof by which this seat ends an older one in another cell
+    private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
+
+    public enum State {
+        /** A seat is reserved while the room's feed and the directory's commit are awaited. */
+        JOINING,
+        SEATED,
+        STANDING_BY,
+        CLOSED
+    }
+
+    /** Takes a seat through its states. */
+    public interface Owner {
+        /** Keeps the room subscribed until the seat is closed. */
+        Audience acquire(long room);
+
+        Receipt.Stamp stamp(long token);
+
+        void commit(Seat seat, Receipt receipt);
+
+        boolean isTakenUp(Seat seat);
+
+        /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
+        void close(Seat seat, @Nullable Reason reason);
+    }
+
+    protected Seat(Owner owner, Pass pass) {
+        audience = owner.acquire(pass.room());
+        participant = pass.participant();
+        generation = pass.generation();
+        issuedAtMs = pass.issuedAtMs();
+        token = pass.token();
+    }
+
+    public final State state() {
+        return STATES[state];
+    }
+
+    final void setState(State next) {
+        state = (byte) next.ordinal();
+    }
+
+    public final Pass pass() {
+        return new Pass(audience.room, participant, generation, issuedAtMs, token);
+    }
+
+    /** Keeps a token, if it is the one with which the seat was joined. */
+    public final void onToken(String shown) {
+        if (wholeToken.length == 0 && Receipt.digest(shown) == token) {
+            wholeToken = shown.getBytes(UTF_8);
+        }
+    }
+
+    protected abstract Owner owner();
+
+    /** Whether its listener can say how long its audio is queued. An edge's listeners cannot. */
+    protected abstract boolean reportsQueue();
+
+    /** Its join is committed. */
+    protected abstract void onJoined(Receipt receipt);
+
+    /** It is closed, and its listener is to be told the reason, if there is one. */
+    protected abstract void onClosed(@Nullable Reason reason);
+
+    /** Another session of its listener is about to take its place. */
+    protected void onRedialled() {}
+
+    /** Its listener should find another seat. */
+    protected abstract void askToMove(boolean leaveCell);
+
+    /** Whether it is being sent audio, though it only stands by. */
+    protected abstract boolean plays();
+
+    /** Whether its listener has just shown that it is there, as far as this server has to ask. */
+    protected abstract boolean isHeard(long nowNs);
+
+    /** Called about twice a second. */
+    protected abstract void tend(long nowNs);
+
+    @Override
+    public final Receipt.Stamp stamp() {
+        return owner().stamp(token);
+    }
+
+    @Override
+    public final byte[] token() {
+        return owner().isTakenUp(this) ? wholeToken : NO_TOKEN;
+    }
+
+    @Override
+    public final void onCommitted(Receipt receipt) {
+        owner().commit(this, receipt);
+    }
+
+    @Override
+    public final void onRefused(Reason reason) {
+        owner().close(this, reason);
+    }
+
+    @Override
+    public final void onMoved() {
+        owner().close(this, null);
+    }
+
+    @Override
+    public final void onReplaced() {
+        owner().close(this, Reason.REPLACED);
+    }
+}

@@ -1,0 +1,2 @@
+/** Listeners' seats on a voice server, whatever their transport. */
+package com.stagecast.relay.media.voice.seat;
