@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Models ways to repair loss without asking, for journal/fewer-bytes.md: 2% loss in bursts, 7 frames' time to spare."""
+"""Models ways to repair loss without asking, for journal/decisions/fewer-bytes.md: 2% loss in bursts, 7 frames' time to spare."""
 import random
 
 FRAMES, LOSS, WINDOW = 1_000_000, 0.02, 7

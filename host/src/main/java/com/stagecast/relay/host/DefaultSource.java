@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Naming a datagram's source makes it 3% dearer to send (journal/reply-address.md). A container or a machine with one
+ * Naming a datagram's source makes it 3% dearer to send (journal/decisions/reply-address.md). A container or a machine with one
  * IPv4 address is spared that, since the kernel has no other to choose.
  */
 final class DefaultSource {

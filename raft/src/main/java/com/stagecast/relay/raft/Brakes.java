@@ -9,7 +9,7 @@ import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.MemoizedSupplier;
 
-/** Ratis waits for two of its threads as it closes, and either may never end. journal/bug-stop-hangs.md has the details. */
+/** Ratis waits for two of its threads as it closes, and either may never end. journal/bugs/operations/stop-hangs.md has the details. */
 final class Brakes {
     private Brakes() {}
 

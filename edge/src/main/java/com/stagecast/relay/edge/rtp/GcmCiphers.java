@@ -7,7 +7,7 @@ import javax.crypto.Cipher;
 
 /**
  * Each thread's one AES-GCM cipher, which is given a key for every packet. A server has more players than its cache holds,
- * and expanding a key again costs less than fetching a cipher for each (journal/webrtc-packing.md).
+ * and expanding a key again costs less than fetching a cipher for each (journal/decisions/webrtc-packing.md).
  */
 public final class GcmCiphers {
     private static volatile ThreadLocal<Cipher> ciphers = of(Security.getProvider("SunJCE"));

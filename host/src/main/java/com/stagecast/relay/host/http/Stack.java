@@ -11,7 +11,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.OpenSsl;
 import org.slf4j.LoggerFactory;
 
-/** Whose sockets and TLS a port uses. journal/websockets.md compares them. */
+/** Whose sockets and TLS a port uses. journal/decisions/websockets.md compares them. */
 enum Stack {
     /** Loads no library, so it starts sooner. */
     JDK,

@@ -48,7 +48,7 @@ class FailoverScenariosTest {
         assertPasses(read("long-stalls").withSeed(3));
     }
 
-    /** Each of these schedules once broke a limit, for a cause of its own: see journal/spare.md. */
+    /** Each of these schedules once broke a limit, for a cause of its own: see journal/decisions/spare.md. */
     @ParameterizedTest
     @ValueSource(
             ints = {

@@ -1,38 +1,0 @@
-# A broker or bridge that restarted with the registry down left its lane silent
-
-**Found by** a reading of the design. It was a documented limit, and a model-run test showed it on real processes.
-
-**How it showed.** With the registry down, one cell's two brokers were restarted in turn, and the room fell silent. With more cells, restarting
-most of a lane's bridges did the same.
-
-**Cause.** Neither role has a disk, and only the registry could tell a new run how far it had to catch up.
-
-**Fix.** A bridge with [seconds](bug-one-host-freezes-one-cell.md) is no lone voter, so its broker needs no first lease from the registry. A
-voter that starts may catch up with a broker that has a lease from the others.
-
-That alone is unsafe, as Spin shows with `REPORT_LASTS`. A voter reports a fence, restarts, and catches up from two who lack it. One of
-those then reports it too, and the registry counts two where there is one. So reports carry their age, bounded hop by hop as a frame's is, and
-count together only within 2 s. A voter takes a broker's word only 3 s after its start, when those reports and the leases of that time are over.
-
-With two cells a lease needs both, and either may be the only one that had a fence. The same holds for the only cell's bridge, and for its two seconds together. So there the other lane is the witness.
-A lane counts as blocked when all of its voters report, or when both lanes have enough at one time. A voter that starts then finds each fence with any other voter of its lane, or with a leased broker of the other.
-A hand-off waits for both lanes anyway. A lane whose slots are vacant is not waited for, and its spares vouch for nobody; without that, losing a host and then one voice server would freeze the floor.
-`tools/model/rejoin.pml` checks this, though not across a change of voters.
-Both lanes were also given the same seconds, since each avoided only those that the other had already. Lane B now avoids those that lane A is about to get, among the servers that are up by then.
-
-**Still open.** If a bridge of each lane restarts before the first has caught up, neither lane has a lease to vouch by. Those two may be all who had a fence, since two cells must hand off with one of them gone.
-All of one lane's voters may be the only ones too, as Spin shows with `NO_OWN_VOTE`, so that lane stays silent if they restart together. Always waiting for the other lane would mend that, but then no broker could be replaced while that lane's bridges are away.
-A bridge that votes alone has no witness either. It would take a disk, and a way to tell an old disk from a current one.
-
-**Other witnesses** were worked out on paper, and not built. Neither is any better.
-
-| A voter that starts catches up with | Safe only if | So instead |
-|---|---|---|
-| All of its cell's room servers, which carried its reports | It knows of every room server that it ever reported through | One that was added behind a cut could carry a report that the others cannot vouch for: a fenced frame |
-| For a second, the other lane's bridge | The seconds' reports count only beside that bridge's | Losing both voting bridges would freeze the floor, with the registry up |
-
-**Cost.** A report that takes over 2 s to be read passes no barrier. With one or two cells, a lane that lacks a voter cannot replace its broker while the other lane's voters are away too, which takes three lasting faults.
-Of 240 simulated clusters that lost two to four nodes for good, the same 157 could hand off before and after. Four, which had each lost four nodes and could not hand off, are now silent as well.
-
-**Tests.** `VotersTest.carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown`, `countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence`, `letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease`, `replacesNoBrokerOnTheWordOfOneBridgeOfFour`, and for
-what is open `carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown` and `carriesOnInTwoCellsWhenALanesTwoBridgesRestartTogetherWithTheRegistryDown`.
