@@ -18,7 +18,7 @@ export function peerConnection(link: Link): RTCPeerConnection {
 
 /** Posts an offer to a WHIP or WHEP endpoint, waits until media can flow, and follows the session's status. */
 export async function negotiate(link: Link, peer: RTCPeerConnection, endpoint: URL, token: string): Promise<void> {
-  await peer.setLocalDescription();
+  await peer.setLocalDescription(askForStereo(await peer.createOffer()));
   const response = await fetch(endpoint, {
     method: "POST",
     headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/sdp" },
@@ -51,6 +51,12 @@ export function delayMeter(peer: RTCPeerConnection): () => Promise<number | unde
     last = audio;
     return 1000 * (bufferedS + (path?.currentRoundTripTime ?? 0) / 2);
   };
+}
+
+/** Chromium mixes what it receives down to mono, unless its own offer says otherwise. */
+function askForStereo({ type, sdp = "" }: RTCSessionDescriptionInit): RTCSessionDescriptionInit {
+  const opus = /a=rtpmap:(\d+) opus\//i.exec(sdp)?.[1];
+  return { type, sdp: sdp.replace(new RegExp(`a=fmtp:${opus} (?!.*stereo=)`), "$&stereo=1;") };
 }
 
 function connected(link: Link, peer: RTCPeerConnection): Promise<void> {

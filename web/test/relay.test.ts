@@ -184,6 +184,22 @@ for (const transport of ["webrtc", "websocket"] as const) {
   });
 }
 
+for (const transport of ["webrtc", "websocket"] as const) {
+  test(`on ${transport}, speech that is sent on the left is heard only on the left`, async (t) => {
+    const room = await studio.room();
+    const { url, token } = await access(room, "cell-1-1", "ana", "speaker");
+    const ffmpeg = studio.ana.sendOnTheLeft(url, token);
+    t.after(() => ffmpeg.kill("SIGKILL"));
+    const page = await studio.page(t);
+    await page.evaluate((options) => probe.listen(options), { ...(await access(room, "cell-2-1")), transport });
+    await studio.hears(page, "ana");
+
+    const loudness = (side: number) => page.evaluate((of) => probe.record(1, 96_000, of), side);
+    const [[left = 0], [right = 0]] = await Promise.all([loudness(0), loudness(1)]);
+    assert.ok(right < left / 10, `left ${left}, right ${right}`);
+  });
+}
+
 test("a second WHIP encoder takes over when the first dies", async (t) => {
   const room = await studio.room();
   const first = await studio.cast(t, room, "ana", "cell-1-1");

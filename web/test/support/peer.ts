@@ -15,6 +15,7 @@ export class Peer {
   }
 
   addTransceiver(): void {}
+  createOffer = async () => ({});
   async setLocalDescription(): Promise<void> {}
   async setRemoteDescription(): Promise<void> {}
 

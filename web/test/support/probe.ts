@@ -188,13 +188,15 @@ export class Probe {
     };
   }
 
-  /** The loudness of what is being played, window by window. */
-  async record(windows: number, windowSamples: number): Promise<number[]> {
+  /** The loudness of what is being played, window by window: on the left, or for side 1 on the right. */
+  async record(windows: number, windowSamples: number, side = 0): Promise<number[]> {
     const context = new AudioContext({ sampleRate: 48_000 });
     await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(RECORDER)}`);
     const recorder = new AudioWorkletNode(context, "recorder", { processorOptions: { windowSamples } });
     const source = this.#stream && context.createMediaStreamSource(this.#stream);
-    source?.connect(recorder).connect(context.destination);
+    const speakers = new GainNode(context, { channelCount: 2, channelCountMode: "explicit" });
+    source?.connect(speakers).connect(context.createChannelSplitter(2)).connect(recorder, side);
+    recorder.connect(context.destination);
     const loudness: number[] = [];
     await new Promise<void>((resolve) => {
       recorder.port.onmessage = ({ data }) => loudness.push(data) >= windows && resolve();

@@ -34,6 +34,10 @@ export class Speech {
     return this.#send(bitrate, "-f", "whip", "-authorization", token, `${url}/v1/whip`);
   }
 
+  sendOnTheLeft(url: string, token: string): ChildProcess {
+    return this.#send("64k", "-af", "pan=stereo|c0=c0", "-f", "whip", "-authorization", token, `${url}/v1/whip`);
+  }
+
   /** Sends plain RTP with this SSRC to one port. */
   sendByRtp(ssrc: number, port: number): ChildProcess {
     return this.#send(BITRATE, "-f", "rtp", "-ssrc", String(ssrc), `rtp://127.0.0.1:${port}?rtcpport=${port}`);

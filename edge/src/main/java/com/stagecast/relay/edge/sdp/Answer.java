@@ -53,7 +53,7 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
             return List.of("a=recvonly", codec, options + ";maxaveragebitrate=" + SPEECH_BITS_PER_SECOND);
         }
         String source = "a=ssrc:" + Integer.toUnsignedString(ssrc.getAsInt()) + " cname:" + ice.localFragment();
-        return List.of("a=sendonly", codec, options, "a=msid:stagecast voice", source);
+        return List.of("a=sendonly", codec, options + ";sprop-stereo=1", "a=msid:stagecast voice", source);
     }
 
     private static List<String> redundancy(int type, String format) {
