@@ -613,7 +613,7 @@ components:
               weight: { type: integer }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
               listeners: { type: integer }
-              seats: { type: integer }
+              seats: { type: integer, description: "Of its voice servers that are neither drained nor down, and so 0 in a drained cell." }
               voters: { type: array, items: { type: string }, description: The bridges that vote on brokers' leases. }
         slots:
           type: array

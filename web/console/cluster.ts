@@ -1,14 +1,10 @@
 import type { Cell, Cluster, Node, Slot } from "./api.js";
 import { drainControl, isCounted, isStopped } from "./drains.js";
 import { find } from "./page.js";
+import { seated } from "./seats.js";
 import { type Column, count, fill, toned, verdict } from "./table.js";
 
 const DIRECTORY = { up: "up", unknown: "misses a server", down: "no answer" };
-
-function seated(part: Cell | Node, cluster: Cluster): string {
-  const listeners = isCounted(part, cluster) ? part.listeners.toLocaleString("en") : "?";
-  return part.seats === 0 ? "" : `${listeners} of ${part.seats.toLocaleString("en")}`;
-}
 
 function upOf(nodes: Node[]): HTMLElement {
   const meant = nodes.filter((node) => !isStopped(node));

@@ -29,7 +29,7 @@ async function refresh(): Promise<void> {
     if (!session.isOpen()) return;
     showTroubles(cluster, overview);
     showCluster(cluster);
-    if (!outdated) showRooms(overview);
+    if (!outdated) showRooms(overview, cluster);
     markFresh(cluster);
     find("main").hidden = find("#log-out").hidden = false;
     login.hidden = true;

@@ -1,6 +1,7 @@
-import { call, type Overview, path, type Room, type RoomNow } from "./api.js";
+import { type Cluster, call, type Overview, path, type Room, type RoomNow } from "./api.js";
 import { isOverBitrate, rate } from "./bitrate.js";
 import { ask, find, refreshNow, say } from "./page.js";
+import { canBeJoined } from "./seats.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
 const PAGE = 10;
@@ -17,6 +18,10 @@ function air({ air, listeners, room }: RoomNow): HTMLElement {
     none: toned("faint", room.floor.pending ? "changing hands" : "off"),
     unknown: toned("warn", "unknown"),
   }[air];
+}
+
+function reach(now: RoomNow, cluster: Cluster): HTMLElement {
+  return canBeJoined(now.room, cluster) ? air(now) : toned("bad", `${air(now).textContent}; nobody can join`);
 }
 
 function bitrate(now: RoomNow): string | HTMLElement {
@@ -91,10 +96,10 @@ export function fetchRooms(): Promise<Overview> {
   return call("GET", path`/v1/overview?search=${search.value.trim()}&offset=${offset}&limit=${PAGE}`);
 }
 
-export function showRooms({ rooms, next, silent_cells }: Overview): void {
+export function showRooms({ rooms, next, silent_cells }: Overview, cluster: Cluster): void {
   const columns: Column<RoomNow>[] = [
     ["Room", ({ room }) => room.name],
-    ["Air", air],
+    ["Air", (now) => reach(now, cluster)],
     ["Floor", ({ room }) => room.floor.speaker || "free"],
     ["Connected speakers", ({ speakers }) => speakers.join(", ")],
     ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],

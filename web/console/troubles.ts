@@ -2,6 +2,7 @@ import type { Cluster, Overview } from "./api.js";
 import { isOverBitrate, USUAL_KBIT } from "./bitrate.js";
 import { isCounted, isStopped, progress } from "./drains.js";
 import { find } from "./page.js";
+import { hasFreeSeat } from "./seats.js";
 import { count, show, toned } from "./table.js";
 
 /** As in the LoopSaturated alert. */
@@ -28,7 +29,9 @@ function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[
     return `Dead air in ${room.name}, for ${count(listeners, "listener")}: ${room.floor.speaker} ${cause}.`;
   });
   const more = dead_air.slice(NAMED).map(({ room }) => room.name);
+  const noSeat = cells.some(({ seats }) => seats > 0) ? "every seat is taken" : "every voice server is drained or down";
   return [
+    ...(cells.some(hasFreeSeat) ? [] : [`Nobody can join: ${noSeat}.`]),
     ...dead,
     ...(more.length === 0 ? [] : [`Dead air in smaller rooms too, such as ${more.slice(0, NAMED).join(", ")}.`]),
     ...about(
@@ -76,7 +79,7 @@ function notes(cluster: Cluster, { unusual }: Overview): string[] {
     ),
     ...about(
       cluster.cells,
-      (cell) => cell.seats > 0 && cell.listeners >= cell.seats,
+      (cell) => cell.seats > 0 && !hasFreeSeat(cell),
       (names) => `Full: ${names}.`,
     ),
     ...about(

@@ -16,9 +16,9 @@ export class Cluster {
 
   private constructor(readonly dir: string) {}
 
-  static async start(voiceServers: number): Promise<Cluster> {
+  static async start(voiceServers: number, ...options: string[]): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-browser-")));
-    const printed = await cluster.run("up", `--voice-servers=${voiceServers}`, ...cluster.#portOption());
+    const printed = await cluster.run("up", `--voice-servers=${voiceServers}`, ...options, ...cluster.#portOption());
     cluster.pageUrl = /room page +(\S+)/.exec(printed)?.[1] ?? "";
     return cluster;
   }

@@ -31,8 +31,8 @@ export class Studio {
     private readonly probe: { url: string; server: Server },
   ) {}
 
-  static async open(voiceServers = 3): Promise<Studio> {
-    const cluster = await Cluster.start(voiceServers);
+  static async open(voiceServers = 3, ...options: string[]): Promise<Studio> {
+    const cluster = await Cluster.start(voiceServers, ...options);
     try {
       const [ana, ben] = [new Speech(cluster.dir, "ana", ANA), new Speech(cluster.dir, "ben", BEN)];
       return new Studio(cluster, ana, ben, await launch(ben.file), await serveProbe());

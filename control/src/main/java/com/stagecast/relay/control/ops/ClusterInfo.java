@@ -30,7 +30,10 @@ public record ClusterInfo(
         UNKNOWN
     }
 
-    /** {@code drainByMs} is a Unix time, or 0. A drain is done when {@code listeners} is 0 and the cell is up. */
+    /**
+     * {@code drainByMs} is a Unix time, or 0. A drain is done when {@code listeners} is 0 and the cell is up.
+     * {@code seats} leaves out servers that are drained or down.
+     */
     public record CellInfo(
             String name,
             Health health,

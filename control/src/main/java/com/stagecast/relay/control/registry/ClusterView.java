@@ -88,7 +88,11 @@ final class ClusterView {
                 cell.weight(),
                 cell.drainByMs(),
                 servers.stream().mapToLong(ClusterInfo.NodeInfo::listeners).sum(),
-                servers.stream().mapToLong(ClusterInfo.NodeInfo::seats).sum(),
+                servers.stream()
+                        .filter(server ->
+                                cell.drainByMs() == 0 && server.drainByMs() == 0 && server.health() != Health.DOWN)
+                        .mapToLong(ClusterInfo.NodeInfo::seats)
+                        .sum(),
                 Stream.of(cell.voterA(), cell.voterB())
                         .filter(voter -> !voter.isEmpty())
                         .toList());

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Read.Finding;
@@ -43,17 +44,24 @@ final class Diagnoses {
     private final Catalog catalog;
     private final List<Case> open = new ArrayList<>();
 
+    /** The cells as the console shows them, given what they say of their servers. */
+    interface CellView {
+        List<ClusterInfo.CellInfo> of(CellSurvey.Replies<List<Server>> servers);
+    }
+
     private static final class Case {
         final Room room;
         final long startedNs;
+        final CellView view;
         final Consumer<Read.Diagnosis> done;
         final Map<String, Long> quietNsByBroker = new HashMap<>();
         Read.@Nullable Assignment assignment;
         CellSurvey.@Nullable Replies<List<Server>> servers;
 
-        Case(Room room, long startedNs, Consumer<Read.Diagnosis> done) {
+        Case(Room room, long startedNs, CellView view, Consumer<Read.Diagnosis> done) {
             this.room = room;
             this.startedNs = startedNs;
+            this.view = view;
             this.done = done;
         }
     }
@@ -64,11 +72,11 @@ final class Diagnoses {
         this.catalog = mesh.catalog();
     }
 
-    void start(Room room, String participant, Cells cells, Consumer<Read.Diagnosis> done) {
+    void start(Room room, String participant, Cells cells, CellView view, Consumer<Read.Diagnosis> done) {
         if (open.size() >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " diagnoses open");
         }
-        Case opened = new Case(room, env.nowNs(), done);
+        Case opened = new Case(room, env.nowNs(), view, done);
         new ListenerReads(cells).assignment(room, participant, found -> opened.assignment = found);
         cells.<List<Server>>ask(_ -> new Question.Servers(), replies -> opened.servers = replies);
         open.add(opened);
@@ -108,7 +116,7 @@ final class Diagnoses {
             findings.add(lane(each, Lane.A));
             findings.add(lane(each, Lane.B));
         }
-        findings.add(seat(each.room, each.assignment));
+        findings.add(seat(each.room, each.assignment, each.view.of(each.servers)));
         if (findings.getLast().ok()) {
             findings.add(server(each.assignment, each.servers));
         }
@@ -148,7 +156,7 @@ final class Diagnoses {
                                 + " has no audio: the speaker is silent, not connected, or too far behind.");
     }
 
-    private Finding seat(Room room, Read.Assignment found) {
+    private Finding seat(Room room, Read.Assignment found, List<ClusterInfo.CellInfo> cells) {
         if (!found.server().isEmpty()) {
             return new Finding("seat", true, "Seated on " + found.server() + " in " + found.cell() + ".");
         }
@@ -171,17 +179,32 @@ final class Diagnoses {
         } else if (!found.silentCells().isEmpty()) {
             detail = "Not in any cell that answers.";
         } else {
-            detail = "Not in the room in the last minute: they never joined, or left before that.";
+            detail = "Not in the room in the last minute: they never joined, or left before that, or are being refused.";
         }
         if (!found.silentCells().isEmpty()) {
             detail += " They may be in a cell that does not answer: " + String.join(", ", found.silentCells()) + ".";
         }
-        if (!DrainRules.hasOpenServer(catalog, room)) {
-            detail += " Nobody can join, since the room has no voice server that is not drained.";
+        String obstacle = whyNobodyCanJoin(room, cells);
+        if (obstacle != null) {
+            detail = "Nobody can join, since " + obstacle + ". " + detail;
         } else if (removed == null && found.cell().isEmpty()) {
             detail += " If they are trying, the client's state says why it is refused.";
         }
         return new Finding("seat", false, detail);
+    }
+
+    private @Nullable String whyNobodyCanJoin(Room room, List<ClusterInfo.CellInfo> cells) {
+        List<ClusterInfo.CellInfo> own =
+                cells.stream().filter(cell -> room.allows(cell.name())).toList();
+        long seats = own.stream().mapToLong(ClusterInfo.CellInfo::seats).sum();
+        if (own.stream().anyMatch(cell -> cell.listeners() < cell.seats())) {
+            return null;
+        } else if (seats > 0) {
+            return "all " + seats + " seats in the room's cells are taken";
+        }
+        return DrainRules.hasOpenServer(catalog, room)
+                ? "every voice server of the room that is not drained is down"
+                : "the room has no voice server that is not drained";
     }
 
     private static Finding server(Read.Assignment found, CellSurvey.Replies<List<Server>> replies) {

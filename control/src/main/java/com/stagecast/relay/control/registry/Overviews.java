@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -78,7 +77,7 @@ final class Overviews {
 
     /** The room of that very name, those with listeners, those with a speaker, and then the rest by name. */
     private List<Room> find(String search, List<Room> heard, int limit) {
-        String wanted = search.toLowerCase(Locale.ROOT);
+        String wanted = SearchKey.of(search);
         Set<Room> found = new LinkedHashSet<>();
         Stream<Room> withSpeakers = speakers.all().map(each -> catalog.room(each.room()));
         for (Iterator<Room> rooms : List.of(
@@ -88,7 +87,7 @@ final class Overviews {
                 catalog.rooms().values().iterator())) {
             while (found.size() < limit && rooms.hasNext()) {
                 Room room = rooms.next();
-                if (room != null && room.name().toLowerCase(Locale.ROOT).contains(wanted)) {
+                if (room != null && SearchKey.of(room.name()).contains(wanted)) {
                     found.add(room);
                 }
             }

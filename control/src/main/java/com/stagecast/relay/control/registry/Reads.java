@@ -62,7 +62,13 @@ final class Reads {
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
-            case Read.Diagnose r -> diagnoses.start(room(r.room()), r.participant(), cells, done::accept);
+            case Read.Diagnose r -> 
+                diagnoses.start(
+                        room(r.room()),
+                        r.participant(),
+                        cells,
+                        servers -> cluster.describe(leader, servers, Map.of()).cells(),
+                        done::accept);
             case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
             case Read.ListPresence r -> {
                 long id = room(r.room()).id();
