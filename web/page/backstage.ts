@@ -1,11 +1,10 @@
 import { RelayError } from "../src/index.js";
+import { tagged, untagged } from "./identity.js";
 import { Servers } from "./servers.js";
 
 /** Longer than the backend itself waits for the registry. */
 const CALL_MS = 10_000;
 const AGAIN_AFTER_MS = 1000;
-const TAG_LENGTH = 6;
-const TAG = new RegExp(` #[0-9a-z]{${TAG_LENGTH}}$`);
 
 /** What the page needs to enter a room. */
 export interface Pass {
@@ -18,9 +17,6 @@ export interface Pass {
  * token is then used as it is, and the floor must be granted through the API.
  */
 export class Backstage {
-  /** The relay knows a participant by name alone, so each visit adds this to the name that was typed. */
-  readonly #tag = Array.from({ length: TAG_LENGTH }, () => Math.floor(36 * Math.random()).toString(36)).join("");
-
   /** Turns go one after another, or the release of one could end the next. */
   #taking = Promise.resolve(0);
   /** The last release, which is tried until it is answered or the floor is wanted again. */
@@ -41,12 +37,12 @@ export class Backstage {
 
   /** A participant's name as they typed it. */
   nameOf(participant: string): string {
-    return this.exists ? participant.replace(TAG, "") : participant;
+    return this.exists ? untagged(participant) : participant;
   }
 
   async enter(name: string): Promise<Pass> {
     const server = await this.servers.find();
-    const path = `tokens?name=${encodeURIComponent(`${name} #${this.#tag}`)}`;
+    const path = `tokens?name=${encodeURIComponent(tagged(name))}`;
     return { url: this.servers.urls, token: this.exists ? await post(server, path, this.invitation) : this.invitation };
   }
 

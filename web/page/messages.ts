@@ -13,9 +13,12 @@ const PROBLEMS: Record<string, string> = {
   room_ended: "The room has ended. You can close this page.",
   replaced:
     "This link is now in use in another tab or by somebody else. Press Listen to take it back, or ask for your own.",
-  removed: "You were removed from the room. Ask the host if you should come back.",
+  removed: "You were removed from the room. To come back, ask the host for a new link.",
   unsupported_browser: "This network blocks WebRTC, and this browser has no other way. Try another browser or network.",
   unreachable: "No server answers. Check your network, and try again.",
+  unavailable: "The cluster cannot do that right now. Try again in a moment.",
+  long_name: "That name is too long. Shorten it, and try again.",
+  bad_name: "That name has a character that cannot be shown. Type it again instead of pasting it.",
   no_microphone: "The microphone is not available. Plug it in, allow it for this page, and try again.",
   microphone_lost: "Your microphone was disconnected, and you are off air. Plug it in, and take the floor again.",
 };

@@ -1,5 +1,6 @@
 import { type ConnectionState, Listener, type Options, RelayError, type Status } from "../src/index.js";
 import { Backstage, type Pass } from "./backstage.js";
+import { rememberedName } from "./identity.js";
 import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
 import { describeMove, describeProblem, describeWait, PLAYS_ON } from "./messages.js";
@@ -105,7 +106,7 @@ function watch(stop: () => void): Pick<Options, "onState" | "onStatus"> {
 
 function enter(through: Backstage): Promise<Pass> {
   nameInput.value = nameInput.value.trim() || `Guest ${Math.floor(1000 + 9000 * Math.random())}`;
-  return through.enter(nameInput.value);
+  return through.enter(rememberedName(nameInput.value));
 }
 
 async function listen(through: Backstage): Promise<void> {
@@ -178,6 +179,7 @@ function open(): void {
     return backstage;
   };
   show("room", room);
+  nameInput.value ||= rememberedName();
   document.title = `${room} · Stagecast`;
   element("speak").hidden = role !== "speaker";
   onPress(

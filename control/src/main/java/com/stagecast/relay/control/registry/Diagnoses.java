@@ -179,7 +179,8 @@ final class Diagnoses {
         } else if (!found.silentCells().isEmpty()) {
             detail = "Not in any cell that answers.";
         } else {
-            detail = "Not in the room in the last minute: they never joined, or left before that, or are being refused.";
+            detail =
+                    "Not in the room in the last minute: they never joined, or left before that, or are being refused.";
         }
         if (!found.silentCells().isEmpty()) {
             detail += " They may be in a cell that does not answer: " + String.join(", ", found.silentCells()) + ".";

@@ -62,7 +62,7 @@ final class Reads {
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
             case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
-            case Read.Diagnose r -> 
+            case Read.Diagnose r ->
                 diagnoses.start(
                         room(r.room()),
                         r.participant(),

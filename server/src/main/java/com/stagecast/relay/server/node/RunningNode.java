@@ -235,7 +235,7 @@ public final class RunningNode implements AutoCloseable {
         Routes routes = Edges.start(config, dir.data(config.name()), edgeUrls, loop, voice.context(), voice.machine())
                 .routes(counters);
         if (config.edge().demoBackend()) {
-            keep(new DemoBackend(dir, credentials, routes));
+            keep(new DemoBackend(dir, credentials, loop, voice.machine().mesh(), routes));
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
         HttpServer server = keep(HttpServer.startOnThreads(
