@@ -3,8 +3,10 @@ package com.stagecast.relay.system.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.Test;
 
+@RealTime
 class EgressTest {
     @Test
     void aServerShowsARoomsBitrateAndEgressWhileItHasListeners() throws Exception {

@@ -26,6 +26,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.hostile.Mutator;
 import com.stagecast.relay.system.hostile.Rogue;
+import com.stagecast.relay.testing.RealTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The holder of one room's floor says whatever the wire can carry, and the show next door must not notice. */
+@RealTime
 class HostileSpeakerTest {
     private static final String SIDE = "side";
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();

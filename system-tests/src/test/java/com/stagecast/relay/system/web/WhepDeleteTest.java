@@ -7,11 +7,13 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A WHEP player leaves by the URL that it was given, whichever of its two servers has it by then. */
+@RealTime
 class WhepDeleteTest {
     private final Show show;
     private final String name;

@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.web.Show.Packet;
+import com.stagecast.relay.testing.RealTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RealTime
 class WhepFailoverTest {
     @Test
     void keepsOneSequenceAndOneClockThroughHandOffsAndBlocksOfIndexes() throws Exception {

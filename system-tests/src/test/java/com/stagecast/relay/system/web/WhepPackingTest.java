@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
+import com.stagecast.relay.testing.RealTime;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RealTime
 class WhepPackingTest {
     private static final String RED = "a=rtpmap:63 red/48000/2\na=fmtp:63 111/111\n";
 
