@@ -42,7 +42,7 @@ public abstract class RealRig extends ClusterRig {
     public record Parts(Layout layout, ProcessFleet fleet, ClusterDir dir, List<URI> apiUrls, long seed) {}
 
     protected RealRig(Parts parts, Director director) throws IOException {
-        Minter tokens = parts.dir.minter();
+        Minter tokens = parts.dir.secrets().minter(); // A drill's host has this secret and no other.
         String admin = mint(tokens, "drill", "", Claims.Access.ADMIN);
         ApiClient client = new ApiClient(parts.apiUrls, () -> admin, parts.dir.authorityFile());
         super(parts.layout, parts.fleet, client, director, parts.seed);
