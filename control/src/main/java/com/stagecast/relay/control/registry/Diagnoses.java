@@ -187,7 +187,7 @@ final class Diagnoses {
         }
         String obstacle = whyNobodyCanJoin(room, cells);
         if (obstacle != null) {
-            detail = "Nobody can join, since " + obstacle + ". " + detail;
+            detail += " Nobody can join, since " + obstacle + ".";
         } else if (removed == null && found.cell().isEmpty()) {
             detail += " If they are trying, the client's state says why it is refused.";
         }
