@@ -1,7 +1,6 @@
 package com.stagecast.relay.cli.audio;
 
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.OptionalLong;
 
 /**
  * Dates the packets of a live source by the least delay that any has come with, so that one which waited in a pipe keeps
@@ -11,19 +10,23 @@ final class LiveClock {
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     /** Longer than a sound card gathers audio for. A delay that shifts by more than this belongs to another timeline. */
-    private static final long WINDOW_NS = 100 * Timing.MS;
+    static final long WINDOW_NS = 100 * Timing.MS;
 
     /** Two windows whose least delays are this close have kept to real time. */
-    private static final long JITTER_NS = 20 * Timing.MS;
+    static final long JITTER_NS = 20 * Timing.MS;
 
+    private int timeline;
     private long originNs = UNKNOWN;
     private long windowOriginNs = UNKNOWN;
     private long windowEndsNs = Long.MIN_VALUE;
     private long leastNs = UNKNOWN;
     private long leastBeforeNs = UNKNOWN;
 
-    /** When the packet that starts here on the source's timeline, and was read just now, was captured, if that is known. */
-    OptionalLong date(long startNs, long nowNs) {
+    /**
+     * Notes the packet that starts here on the source's timeline, and was read just now. Says whether it is in step. One
+     * that is behind may turn out to have begun a new timeline, so it cannot be dated until a later one is in step.
+     */
+    boolean onRead(long startNs, long nowNs) {
         if (nowNs >= windowEndsNs) {
             endWindow();
             windowEndsNs = nowNs + WINDOW_NS;
@@ -34,7 +37,17 @@ final class LiveClock {
             boolean rushes = delayNs < windowOriginNs - WINDOW_NS;
             originNs = rushes ? UNKNOWN : Math.min(originNs, delayNs);
         }
-        return originNs == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(originNs + startNs);
+        return originNs != UNKNOWN && delayNs - originNs <= WINDOW_NS;
+    }
+
+    /** When the packet that starts here was captured, if it belongs to the timeline of the last one that was in step. */
+    long captureNs(long startNs) {
+        return originNs + startNs;
+    }
+
+    /** Rises with each new timeline. */
+    int timeline() {
+        return timeline;
     }
 
     /** A source that is late and keeps to real time has paused, or has a slow clock. */
@@ -42,6 +55,7 @@ final class LiveClock {
         boolean steady = leastBeforeNs != UNKNOWN && Math.abs(leastNs - leastBeforeNs) <= JITTER_NS;
         if (steady && (originNs == UNKNOWN || leastNs - originNs > WINDOW_NS)) {
             originNs = Math.min(leastNs, leastBeforeNs);
+            timeline++;
         }
         windowOriginNs = originNs;
         leastBeforeNs = leastNs;

@@ -1,14 +1,19 @@
 package com.stagecast.relay.cli.audio;
 
+import com.stagecast.relay.cli.ogg.OpusReader;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.OptionalLong;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Says when each packet of the input counts as captured. Times are those of {@link System#nanoTime()}. */
 interface Pacing {
-    /** Returns when the packet that starts here on the input's timeline is due, with its capture time, or none to skip it. */
-    OptionalLong await(long startNs) throws InterruptedException;
+    record Dated(OpusReader.Packet packet, long captureNs) {}
+
+    /** Takes the input's next packet, waits until it is due, and returns those that are to be sent now. */
+    List<Dated> await(OpusReader.Packet packet) throws InterruptedException;
 
     /** The speaker has had to wait for the floor. */
     void onResumed();
@@ -22,7 +27,8 @@ interface Pacing {
         private boolean flowing;
 
         @Override
-        public OptionalLong await(long startNs) throws InterruptedException {
+        public List<Dated> await(OpusReader.Packet packet) throws InterruptedException {
+            long startNs = packet.startUs() * 1000;
             if (flowing) {
                 TimeUnit.NANOSECONDS.sleep(originNs + startNs - System.nanoTime());
             }
@@ -30,7 +36,7 @@ interface Pacing {
                 originNs = System.nanoTime() - startNs;
                 flowing = true;
             }
-            return OptionalLong.of(originNs + startNs);
+            return List.of(new Dated(packet, originNs + startNs));
         }
 
         @Override
@@ -41,9 +47,16 @@ interface Pacing {
 
     /** As it comes, without what is too old or was said before the floor was there. */
     final class Live implements Pacing {
+        /** 400 ms of the shortest packets. */
+        private static final int MOST_HELD = 160;
+
+        private final Queue<Held> held = new ArrayDeque<>();
         private final LiveClock clock = new LiveClock();
         private final LongSupplier nanoTime;
         private long resumedNs;
+        private int timeline;
+
+        private record Held(OpusReader.Packet packet, long readNs) {}
 
         Live(LongSupplier nanoTime) {
             this.nanoTime = nanoTime;
@@ -51,11 +64,29 @@ interface Pacing {
         }
 
         @Override
-        public OptionalLong await(long startNs) {
+        public List<Dated> await(OpusReader.Packet packet) {
             long nowNs = nanoTime.getAsLong();
-            return clock.date(startNs, nowNs).stream()
-                    .filter(captureNs -> captureNs - resumedNs >= 0 && nowNs - captureNs < Timing.MAX_AGE_NS)
-                    .findAny();
+            if (held.size() == MOST_HELD) {
+                held.remove();
+            }
+            held.add(new Held(packet, nowNs));
+            if (!clock.onRead(packet.startUs() * 1000, nowNs)) {
+                return List.of();
+            }
+            // A backlog that ends in a new timeline may be from before the pause, and so of any age.
+            boolean afterBacklog = timeline != clock.timeline() && behindNs(held.element()) > LiveClock.WINDOW_NS;
+            timeline = clock.timeline();
+            List<Dated> due = held.stream()
+                    .dropWhile(each -> afterBacklog && behindNs(each) >= LiveClock.JITTER_NS)
+                    .map(each -> new Dated(each.packet(), each.readNs() - behindNs(each)))
+                    .filter(each -> each.captureNs() - resumedNs >= 0 && nowNs - each.captureNs() < Timing.MAX_AGE_NS)
+                    .toList();
+            held.clear();
+            return due;
+        }
+
+        private long behindNs(Held each) {
+            return each.readNs() - clock.captureNs(each.packet().startUs() * 1000);
         }
 
         @Override

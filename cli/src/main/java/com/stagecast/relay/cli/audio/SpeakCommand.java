@@ -11,7 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,30 +85,28 @@ public final class SpeakCommand implements Callable<Integer> {
         Floor floor = new Floor();
         long packets = 0;
         long spokenUs = 0;
-        long skippedUs = 0;
+        long readUs = 0;
         Pacing pacing = live ? new Pacing.Live(System::nanoTime) : new Pacing.Recorded();
         try (Speaker speaker = Speaker.connect(join.url(), join.token(Claims.Access.SPEAKER, "caster"), floor)) {
             for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
-                long startNs = packet.startUs() * 1000;
-                OptionalLong captureNs = pacing.await(startNs);
-                if (captureNs.isPresent() && !floor.isHeld()) {
+                readUs += packet.durationUs();
+                List<Pacing.Dated> due = pacing.await(packet);
+                if (!due.isEmpty() && !floor.isHeld()) {
                     floor.await(patience, progress);
                     pacing.onResumed();
-                    captureNs = pacing.await(startNs);
+                    due = pacing.await(packet);
                 }
-                if (captureNs.isEmpty()) {
-                    skippedUs += packet.durationUs();
-                    continue;
+                for (Pacing.Dated each : due) {
+                    speaker.send(each.packet().bytes(), each.packet().durationUs(), each.captureNs());
+                    packets++;
+                    spokenUs += each.packet().durationUs();
                 }
-                speaker.send(packet.bytes(), packet.durationUs(), captureNs.getAsLong());
-                packets++;
-                spokenUs += packet.durationUs();
             }
             Thread.sleep(LINGER);
         }
         progress.printf("Spoke %.2f s in %d packets.%n", spokenUs / 1e6, packets);
-        if (skippedUs > 0) {
-            progress.printf("Skipped %.2f s that was not known to be fresh.%n", skippedUs / 1e6);
+        if (readUs > spokenUs) {
+            progress.printf("Skipped %.2f s that was not known to be fresh.%n", (readUs - spokenUs) / 1e6);
         }
     }
 }

@@ -3,9 +3,11 @@ package com.stagecast.relay.cli.audio;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.cli.ogg.OpusReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,12 +46,20 @@ class PacingTest {
         assertTrueToTheEnd(PACKETS - 12);
     }
 
-    @Test
-    void aSourceThatPausesIsHeardAgain() {
-        IntToLongFunction capturedMs = i -> 20L * i + (i < 100 ? 0 : 5000);
+    @ParameterizedTest
+    @ValueSource(ints = {150, 390, 5000})
+    void aSourceThatPausesLosesNothing(int pauseMs) {
+        IntToLongFunction capturedMs = i -> 20L * i + (i < 100 ? 0 : pauseMs);
         play(capturedMs, capturedMs);
 
-        assertTrueToTheEnd(PACKETS - 20);
+        assertThat(sent).containsExactlyElementsOf(IntStream.range(0, PACKETS).mapToObj(i -> new Sent(i, 0)).toList());
+    }
+
+    @Test
+    void whatWaitedInThePipeThroughAPauseIsNotTakenForFresh() {
+        play(i -> 20L * i + (i < 150 ? 0 : 5000), i -> i < 100 ? 20L * i : Math.max(8000, 20L * i + 5000));
+
+        assertTrueToTheEnd(PACKETS - 50);
     }
 
     @Test
@@ -65,17 +75,21 @@ class PacingTest {
         nowNs += 200 * MS;
         pacing.onResumed();
 
-        assertThat(pacing.await(PACKETS * 20 * MS)).isEmpty();
+        assertThat(pacing.await(packet(PACKETS))).isEmpty();
     }
 
     private void play(IntToLongFunction capturedMs, IntToLongFunction readMs) {
         for (int i = 0; i < PACKETS; i++) {
-            int number = i;
             nowNs = readMs.applyAsLong(i) * MS;
-            pacing.await(i * 20L * MS)
-                    .ifPresent(
-                            captureNs -> sent.add(new Sent(number, captureNs / MS - capturedMs.applyAsLong(number))));
+            for (Pacing.Dated each : pacing.await(packet(i))) {
+                int number = (int) (each.packet().startUs() / 20_000);
+                sent.add(new Sent(number, each.captureNs() / MS - capturedMs.applyAsLong(number)));
+            }
         }
+    }
+
+    private static OpusReader.Packet packet(int number) {
+        return new OpusReader.Packet(new byte[0], number * 20_000L, 20_000);
     }
 
     private void assertTrueToTheEnd(int leastSent) {
