@@ -144,6 +144,7 @@ paths:
                         connected_at_ms: { type: integer, description: Unix time. }
                   next: { $ref: "#/components/schemas/Next" }
                   air: { $ref: "#/components/schemas/Air" }
+                  unprotected: { $ref: "#/components/schemas/Unprotected" }
                   current: { type: boolean, description: "False while neither of the room's brokers is heard. The list is then the last that was known." }
         default: { $ref: "#/components/responses/Error" }
 
@@ -362,7 +363,7 @@ paths:
                     items: { $ref: "#/components/schemas/RoomNow" }
                   unusual:
                     type: array
-                    description: The same for those whose floor is changing hands, and for those that send over 48 kbit/s.
+                    description: The same for those whose floor is changing hands, those that send over 48 kbit/s, and those that are unprotected.
                     items: { $ref: "#/components/schemas/RoomNow" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
@@ -555,16 +556,21 @@ components:
 
     Air:
       description: >-
-        The floor's holder is heard; is connected and has sent no audio for 10 s; is not connected. Or the floor is free
+        The floor's holder is heard; sends audio that comes late; is connected and has sent no audio for 10 s; is not connected. Or the floor is free
         or pending; or neither of the room's brokers is heard.
       type: string
-      enum: [on_air, silent, lost, none, unknown]
+      enum: [on_air, late, silent, lost, none, unknown]
+
+    Unprotected:
+      description: "All of the holder's audio comes in through one machine, whose loss would silence the room."
+      type: boolean
 
     RoomNow:
       type: object
       properties:
         room: { $ref: "#/components/schemas/Room" }
         air: { $ref: "#/components/schemas/Air" }
+        unprotected: { $ref: "#/components/schemas/Unprotected" }
         bitrate_kbit: { type: integer, description: "kbit/s of its audio in the last few seconds, without headers. Each listener is sent that much." }
         listeners: { type: integer }
         speakers: { type: array, items: { type: string }, description: The first ten of those who are connected. }

@@ -26,6 +26,11 @@ groups:
         for: 20s
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} listeners have heard nothing for 30 s from a floor holder who is connected"}
+      - alert: SpeakerUnprotected
+        expr: max(stagecast_unprotected_rooms) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} rooms would fall silent with the one machine that takes in their speaker; the console marks them"}
       - alert: CanaryDeaf
         expr: max by (cell) (stagecast_canary{kind="deaf"}) == 1
         for: 5s

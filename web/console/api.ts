@@ -48,7 +48,8 @@ export interface Room {
 
 export interface RoomNow {
   room: Room;
-  air: "on_air" | "silent" | "lost" | "none" | "unknown";
+  air: "on_air" | "late" | "silent" | "lost" | "none" | "unknown";
+  unprotected: boolean;
   bitrate_kbit: number;
   listeners: number;
   speakers: string[];

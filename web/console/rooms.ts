@@ -9,10 +9,11 @@ const PAGE = 10;
 const search = find<HTMLInputElement>("#search");
 let offset = 0;
 
-function air({ air, listeners, room }: RoomNow): HTMLElement {
+function air({ air, listeners, room, unprotected }: RoomNow): HTMLElement {
   const tone = listeners > 0 ? "bad" : "warn";
   return {
-    on_air: toned("good", "on air"),
+    on_air: unprotected ? toned("warn", "on air, unprotected") : toned("good", "on air"),
+    late: toned(tone, "late"),
     silent: toned(tone, "silent"),
     lost: toned(tone, "not connected"),
     none: toned("faint", room.floor.pending ? "changing hands" : "off"),

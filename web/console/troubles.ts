@@ -25,7 +25,8 @@ function about<T extends { name: string }>(parts: T[], test: (part: T) => boolea
 function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[] {
   const { cells, nodes, slots } = cluster;
   const dead = dead_air.slice(0, NAMED).map(({ room, air, listeners }) => {
-    const cause = air === "lost" ? "is not connected" : "has sent no audio for over 10 s";
+    const sound = air === "late" ? "sends audio that comes late" : "has sent no audio for over 10 s";
+    const cause = air === "lost" ? "is not connected" : sound;
     return `Dead air in ${room.name}, for ${count(listeners, "listener")}: ${room.floor.speaker} ${cause}.`;
   });
   const more = dead_air.slice(NAMED).map(({ room }) => room.name);
@@ -91,6 +92,11 @@ function notes(cluster: Cluster, { unusual }: Overview): string[] {
       unusual.map(({ room }) => room),
       (room) => room.floor.pending,
       (names) => `The floor is changing hands in ${names}.`,
+    ),
+    ...about(
+      unusual.filter(({ unprotected }) => unprotected).map(({ room }) => room),
+      () => true,
+      (names) => `The speaker comes in through one machine only in ${names}. Connect a second encoder to another.`,
     ),
     ...[...cluster.cells, ...cluster.nodes]
       .filter((part) => part.drain_by_ms !== 0)

@@ -41,11 +41,18 @@ public final class FloorCommand {
                 page.current()
                         ? switch (page.air()) {
                             case ON_AIR -> "The floor's holder is on air.";
+                            case LATE ->
+                                "The floor's holder is connected, but their audio comes late. Check their uplink.";
                             case SILENT -> "The floor's holder is connected, and has sent no audio for 10 s.";
                             case LOST, UNKNOWN -> "The floor's holder is not connected.";
                             case NONE -> "The floor is free, or is changing hands.";
                         }
                         : "The room's brokers do not answer, so this is the last that was known.");
+        if (page.unprotected()) {
+            api.note(
+                    "They are unprotected: all their audio comes in through one machine, whose loss would silence the room."
+                            + " Connect a second encoder, or an RTP twin, to another machine.");
+        }
     }
 
     @Command(description = "Take the floor away. Returns once the speaker can no longer be heard.")

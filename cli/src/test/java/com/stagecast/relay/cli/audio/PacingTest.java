@@ -52,7 +52,10 @@ class PacingTest {
         IntToLongFunction capturedMs = i -> 20L * i + (i < 100 ? 0 : pauseMs);
         play(capturedMs, capturedMs);
 
-        assertThat(sent).containsExactlyElementsOf(IntStream.range(0, PACKETS).mapToObj(i -> new Sent(i, 0)).toList());
+        assertThat(sent)
+                .containsExactlyElementsOf(IntStream.range(0, PACKETS)
+                        .mapToObj(i -> new Sent(i, 0))
+                        .toList());
     }
 
     @Test

@@ -44,6 +44,8 @@ public sealed interface Read<A> extends Request<A> {
     /** Whether a room's floor holder is heard at the brokers. */
     enum Air {
         ON_AIR,
+        /** Their audio comes so late that listeners may not hear it. */
+        LATE,
         /** They are connected, and have sent no audio for 10 s. */
         SILENT,
         /** They are not connected. */
@@ -58,7 +60,7 @@ public sealed interface Read<A> extends Request<A> {
      * One page of rooms as they are now.
      *
      * @param next the offset of the next page, or 0 on the last
-     * @param deadAir the largest rooms with listeners whose holder is lost or silent, whatever was searched for
+     * @param deadAir the largest rooms with listeners whose holder is lost, silent or late, whatever was searched for
      */
     record Overview(
             List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<RoomNow> unusual, List<String> silentCells) {}
@@ -66,13 +68,15 @@ public sealed interface Read<A> extends Request<A> {
     /**
      * A room at this moment.
      *
+     * @param unprotected whether all of its holder's audio comes in through one machine
      * @param bitrateKbit of its audio in the last few seconds, without headers
      * @param speakers the first ten of those who are connected
      */
-    record RoomNow(RoomInfo room, Air air, int bitrateKbit, long listeners, List<String> speakers) {}
+    record RoomNow(
+            RoomInfo room, Air air, boolean unprotected, int bitrateKbit, long listeners, List<String> speakers) {}
 
     /** Unless it is {@code current}, this member hears neither of the room's brokers, and it is the last that was known. */
-    record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean current) {}
+    record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean unprotected, boolean current) {}
 
     record Speaker(String participant, boolean hasFloor, long connectedAtMs) {}
 

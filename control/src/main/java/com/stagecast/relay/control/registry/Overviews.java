@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Answers what is on air: a room's speakers, and the rooms in the order in which they matter to an operator. */
@@ -23,16 +24,18 @@ final class Overviews {
     /** As in the RoomOverBitrate alert. */
     private static final int MOST_USUAL_KBIT = 48;
 
+    private static final Set<Read.Air> DEAD_AIR = Set.of(Read.Air.LOST, Read.Air.SILENT, Read.Air.LATE);
+
     private final Env env;
     private final Catalog catalog;
     private final ConnectedSpeakers speakers;
-    private final Rolls rolls;
+    private final Attendance attendance;
 
     Overviews(Env env, RegistryState state, Rolls rolls) {
         this.env = env;
         this.catalog = state.catalog();
         this.speakers = state.speakers();
-        this.rolls = rolls;
+        this.attendance = rolls.speakers;
     }
 
     Read.SpeakerPage speakers(Room room, String after, int limit) {
@@ -43,7 +46,8 @@ final class Overviews {
                         each.getValue()))
                 .toList();
         String next = page.size() == limit ? page.getLast().participant() : "";
-        return new Read.SpeakerPage(page, next, rolls.air(room), rolls.oversees(room));
+        return new Read.SpeakerPage(
+                page, next, attendance.air(room), attendance.isUnprotected(room), attendance.oversees(room));
     }
 
     void overview(Read.GetOverview asked, Cells cells, Consumer<Read.Overview> done) {
@@ -58,16 +62,14 @@ final class Overviews {
                     found.stream().skip(asked.offset()).limit(asked.limit()).toList();
             int next = found.size() > asked.offset() + asked.limit() ? asked.offset() + asked.limit() : 0;
             List<Room> dead = heard.stream()
-                    .filter(room -> rolls.air(room) == Read.Air.LOST || rolls.air(room) == Read.Air.SILENT)
+                    .filter(room -> DEAD_AIR.contains(attendance.air(room)))
                     .limit(asked.limit())
                     .toList();
-            List<Room> unusual = Stream.concat(
-                            heard.stream()
-                                    .filter(room -> room.floor().pending())
-                                    .limit(asked.limit()),
-                            heard.stream()
-                                    .filter(room -> rolls.kbitPerS(room) > MOST_USUAL_KBIT)
-                                    .limit(asked.limit()))
+            List<Room> unusual = Stream.<Predicate<Room>>of(
+                            room -> room.floor().pending(),
+                            room -> attendance.kbitPerS(room) > MOST_USUAL_KBIT,
+                            attendance::isUnprotected)
+                    .flatMap(kind -> heard.stream().filter(kind).limit(asked.limit()))
                     .distinct()
                     .toList();
             done.accept(new Read.Overview(
@@ -99,13 +101,14 @@ final class Overviews {
         return rooms.stream()
                 .map(room -> new Read.RoomNow(
                         RoomInfo.of(room),
-                        rolls.air(room),
-                        rolls.kbitPerS(room),
+                        attendance.air(room),
+                        attendance.isUnprotected(room),
+                        attendance.kbitPerS(room),
                         count.listeners(room),
                         speakers.page(room.id(), "", SPEAKERS_SHOWN).stream()
                                 .map(each -> each.getKey().participant())
                                 // The record of a loss takes a moment longer than the news.
-                                .filter(name -> !room.floor().isHeldBy(name) || rolls.air(room) != Read.Air.LOST)
+                                .filter(name -> !room.floor().isHeldBy(name) || attendance.air(room) != Read.Air.LOST)
                                 .toList()))
                 .toList();
     }

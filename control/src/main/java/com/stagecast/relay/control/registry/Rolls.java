@@ -1,9 +1,7 @@
 package com.stagecast.relay.control.registry;
 
-import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
-import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
@@ -19,58 +17,40 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the brokers' {@link Census} says. Every member hears them, so a new leader has them at hand. A speaker is lost
- * only when each broker of their room goes on calling the roll without them, never because the calls have stopped
- * or parts of them are lost.
- */
+/** What the brokers' {@link Census} says. Every member hears them, so a new leader has it at hand. */
 final class Rolls {
-    /** With each roll call. The rest wait for the next, so that a crowd of speakers holds up no caller's write. */
-    private static final int MAX_PROPOSALS = 512;
+    final Attendance speakers;
 
     private final Env env;
     private final ClusterClock clock;
     private final Catalog catalog;
-    private final ConnectedSpeakers recorded;
     private final Map<String, Run> runs = new HashMap<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
     private final Map<Naming, Long> namingsUntilNs = new HashMap<>();
-    private final Map<Speaker, Sighting> sightings = new LinkedHashMap<>();
     private final Map<String, Map<Long, Stay>> holdersByBroker = new HashMap<>();
     private long tendAtNs;
 
-    /** A broker's unbroken run of calls, in which it has named everybody by {@code completeAtNs}. */
-    private record Run(long completeAtNs, long lastNs, WholeCalls whole) {}
+    /** A broker's unbroken run of calls. Its speakers have had the time to find it by {@code settledAtNs}. */
+    private record Run(Link link, long settledAtNs, long lastNs) {}
 
     private record Naming(String broker, String node) {}
 
     /** A room's holder at one broker. */
     private record Stay(long sinceNs, long untilNs) {}
 
-    /** They are speaking while either broker says so. */
-    private record Sighting(long untilNs, long speakingUntilNs, Bitrate bitrate) {}
-
-    /** One broker may admit nothing, so the higher of two reports stands until its own broker's next is due. */
-    private record Bitrate(int kbitPerS, long untilNs) {
-        Bitrate then(int newKbitPerS, long nowNs) {
-            return newKbitPerS < kbitPerS && nowNs < untilNs
-                    ? this
-                    : new Bitrate(newKbitPerS, nowNs + 3 * SpeakerState.ROLL_CALL_NS / 2);
-        }
-    }
-
     Rolls(Env env, ClusterClock clock, Catalog catalog, ConnectedSpeakers recorded) {
         this.env = env;
         this.clock = clock;
         this.catalog = catalog;
-        this.recorded = recorded;
+        speakers = new Attendance(env, catalog, recorded, this::witnessesOf);
     }
 
     void onMessage(Link from, Reader in) {
@@ -78,52 +58,39 @@ final class Rolls {
             throw new MalformedException("only brokers call the roll");
         }
         long nowNs = env.nowNs();
-        Census.read(in, new Census.Hearer() {
-            @Override
-            public void onCall(Census.Part part) {
-                Run before = runs.get(from.node());
-                Run run = before != null && isCurrent(before)
-                        ? new Run(before.completeAtNs(), nowNs, before.whole())
-                        : new Run(after(nowNs, part.longestWait()), nowNs, new WholeCalls());
-                run.whole().onPart(part, nowNs);
-                runs.put(from.node(), run);
-            }
-
-            @Override
-            public void onNode(String name) {
-                if (catalog.node(name) != null) {
-                    nodesUntilNs.put(name, after(nowNs, 1));
-                    namingsUntilNs.put(new Naming(from.node(), name), after(nowNs, 1));
+        Run before = runs.get(from.node());
+        runs.put(
+                from.node(),
+                new Run(from, before != null && isCurrent(before) ? before.settledAtNs() : after(nowNs, 1), nowNs));
+        Census.read(in, line -> {
+            switch (line) {
+                case Census.Server(String name) -> {
+                    if (catalog.node(name) != null) {
+                        nodesUntilNs.put(name, after(nowNs, 1));
+                        namingsUntilNs.put(new Naming(from.node(), name), after(nowNs, 1));
+                    }
                 }
-            }
-
-            @Override
-            public void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
-                Speaker speaker = new Speaker(room, participant);
-                boolean fits = sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker);
-                Room known = catalog.room(room);
-                boolean holds = known != null && known.floor().isHeldBy(participant);
-                if (holds) {
-                    holdersByBroker
-                            .computeIfAbsent(from.node(), _ -> new HashMap<>())
-                            .merge(
-                                    room,
-                                    new Stay(nowNs, after(nowNs, 1)),
-                                    (old, stay) -> new Stay(old.sinceNs(), stay.untilNs()));
-                }
-                if (fits && known != null) {
-                    Sighting old = sightings.getOrDefault(speaker, new Sighting(0, 0, new Bitrate(0, 0)));
-                    // The other broker may be fuller, and name those without the floor less often.
-                    long untilNs = Math.max(after(nowNs, wait), holds ? 0 : old.untilNs());
-                    sightings.put(
-                            speaker,
-                            new Sighting(
-                                    untilNs,
-                                    silent ? old.speakingUntilNs() : after(nowNs, wait),
-                                    old.bitrate().then(kbitPerS, nowNs)));
-                }
+                case Census.Present present -> onPresent(from.node(), present, nowNs);
+                case Census.Absent absent -> speakers.onAbsent(from.node(), absent);
+                case Census.Query _ -> throw new MalformedException("only the registry asks about speakers");
             }
         });
+    }
+
+    private void onPresent(String broker, Census.Present line, long nowNs) {
+        Room room = catalog.room(line.room());
+        if (room == null) {
+            return;
+        }
+        speakers.onPresent(broker, line, after(nowNs, line.callsToNext()));
+        if (room.floor().isHeldBy(line.participant())) {
+            holdersByBroker
+                    .computeIfAbsent(broker, _ -> new HashMap<>())
+                    .merge(
+                            room.id(),
+                            new Stay(nowNs, after(nowNs, 1)),
+                            (old, stay) -> new Stay(old.sinceNs(), stay.untilNs()));
+        }
     }
 
     /** Whether a bridge of its cell hears a node. */
@@ -174,28 +141,6 @@ final class Rolls {
                         && !Stream.of(Lane.values()).allMatch(lane -> hasHolder(catalog.broker(room, lane), room)));
     }
 
-    /** Whether this member would know if one of the room's speakers came or went. */
-    boolean oversees(Room room) {
-        return env.nowNs() < after(calledUntilNs(room), 1);
-    }
-
-    Read.Air air(Room room) {
-        if (!room.floor().isHeldBy(room.floor().speaker())) {
-            return Read.Air.NONE;
-        }
-        Sighting holder = sightings.get(new Speaker(room.id(), room.floor().speaker()));
-        if (holder != null && env.nowNs() < holder.untilNs()) {
-            return env.nowNs() < holder.speakingUntilNs() ? Read.Air.ON_AIR : Read.Air.SILENT;
-        }
-        return oversees(room) ? Read.Air.LOST : Read.Air.UNKNOWN;
-    }
-
-    /** Of a room that is on air, and otherwise 0. */
-    int kbitPerS(Room room) {
-        Sighting holder = sightings.get(new Speaker(room.id(), room.floor().speaker()));
-        return holder != null && air(room) == Read.Air.ON_AIR ? holder.bitrate().kbitPerS() : 0;
-    }
-
     /** Forgets who has gone. The leader also proposes what the records have yet to show. */
     long onTick(long nowNs, boolean leading, Consumer<Command> propose) {
         if (nowNs < tendAtNs) {
@@ -207,16 +152,9 @@ final class Rolls {
         holdersByBroker.values().removeIf(Map::isEmpty);
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         namingsUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
-        sightings.entrySet().removeIf(each -> each.getValue().untilNs() < nowNs && isOver(each));
+        speakers.tend(nowNs);
         if (leading) {
-            long wallMs = clock.nowMs();
-            Stream<Command> lost = recorded.all()
-                    .filter(speaker -> !sightings.containsKey(speaker) && isOverseen(speaker))
-                    .map(speaker -> new Command.Attend(speaker, false, wallMs));
-            Stream<Command> connected = sightings.entrySet().stream()
-                    .filter(each -> nowNs < each.getValue().untilNs() && !recorded.has(each.getKey()))
-                    .map(each -> new Command.Attend(each.getKey(), true, wallMs));
-            Stream.concat(lost, connected).limit(MAX_PROPOSALS).forEach(propose);
+            speakers.changes(clock.nowMs()).forEach(propose);
         }
         return tendAtNs;
     }
@@ -226,31 +164,20 @@ final class Rolls {
                 && holdersByBroker.getOrDefault(broker.name(), Map.of()).containsKey(room.id());
     }
 
-    private boolean isOver(Map.Entry<Speaker, Sighting> sighting) {
-        Room room = catalog.room(sighting.getKey().room());
-        return room == null || sighting.getValue().untilNs() < calledUntilNs(room);
-    }
-
-    private boolean isOverseen(Speaker speaker) {
-        Room room = catalog.room(speaker.room());
-        return room != null && oversees(room);
-    }
-
-    /** Until when all who may be carrying the room have been heard in full, each for long enough to name everybody. */
-    private long calledUntilNs(Room room) {
-        long untilNs = Long.MAX_VALUE;
+    /** The links to all brokers that may be carrying the room, or none if one of them is not heard. */
+    private List<Link> witnessesOf(Room room) {
+        List<Link> links = new ArrayList<>(2);
         for (Lane lane : Lane.values()) {
             Slot slot = catalog.slot(room.slot(lane));
             if (slot != null && !slot.lastHolder().isEmpty()) {
                 Run run = runs.get(slot.lastHolder());
-                untilNs = Math.min(
-                        untilNs,
-                        run != null && run.lastNs() >= run.completeAtNs()
-                                ? run.whole().lastNs()
-                                : Long.MIN_VALUE);
+                if (run == null || run.lastNs() < run.settledAtNs() || !isCurrent(run)) {
+                    return List.of();
+                }
+                links.add(run.link());
             }
         }
-        return untilNs == Long.MAX_VALUE ? Long.MIN_VALUE : untilNs;
+        return links;
     }
 
     private boolean isCurrent(Run run) {

@@ -16,16 +16,19 @@ import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A registry of one member, and two brokers whose roll calls the test makes. */
@@ -33,6 +36,7 @@ class RollsTest {
     private static final List<Node> NODES =
             List.of(node(1, Role.REGISTRY, Lane.A), node(2, Role.BROKER, Lane.A), node(3, Role.BROKER, Lane.B));
 
+    private final Map<Mesh, List<Census.Present>> there = new HashMap<>();
     private final World world = new World(1);
     private final SigningKey clusterKey = SigningKey.generate(world.random());
     private final NodeContext member = context(NODES.getFirst());
@@ -45,6 +49,7 @@ class RollsTest {
         Mesh other = broker(NODES.get(2));
         world.runFor(2 * SECOND);
         long room = ok(new Write.CreateRoom("final")).id();
+        there.put(crowded, List.of(present(room, "guest", 8)));
 
         for (int roll = 0; roll < 60; roll++) {
             call(crowded, room, 8, roll % 8 == 0);
@@ -68,15 +73,13 @@ class RollsTest {
     }
 
     @Test
-    @KnownIssue("guests who are still there")
-    void norAtACrowdedBrokerWhoseOtherCallsComeWhole() {
+    void losesNobodyAtACrowdedBrokerWhoseOtherCallsComeWhole() {
         connectGuestsAndLoseEachFullPart(4).accept(15);
 
         assertThat(lost()).as("guests who are still there").isZero();
     }
 
     @Test
-    @KnownIssue("the guest who has left")
     void noticesADepartureThoughNoCallComesWhole() {
         connectGuestsAndLoseEachFullPart(1).accept(14);
 
@@ -111,9 +114,14 @@ class RollsTest {
     private void callTwentyTimes(List<Mesh> brokers, long room, int wait, int guests) {
         for (int i = 0; i < 20; i++) {
             for (Mesh broker : brokers) {
-                Census roll = newCall(broker, wait);
-                for (int guest = 0; guest < guests && i % wait == 0; guest++) {
-                    roll.speaker(room, "a-long-name-".repeat(8) + guest, false, 0, wait);
+                Census roll = new Census(broker.links(Role.REGISTRY));
+                there.put(
+                        broker,
+                        IntStream.range(0, guests)
+                                .mapToObj(guest -> present(room, "a-long-name-".repeat(8) + guest, wait))
+                                .toList());
+                if (i % wait == 0) {
+                    there.get(broker).forEach(roll::add);
                 }
                 roll.finish();
             }
@@ -127,14 +135,14 @@ class RollsTest {
                 .count();
     }
 
-    private Census newCall(Mesh broker, int wait) {
-        return new Census(broker.links(Role.REGISTRY), world.nowNs() / ROLL_CALL_NS, wait);
+    private static Census.Present present(long room, String name, int wait) {
+        return new Census.Present(room, name, Census.Sound.IN_TIME, 0, wait, List.of());
     }
 
     private void call(Mesh broker, long room, int wait, boolean namesTheGuest) {
-        Census roll = newCall(broker, wait);
+        Census roll = new Census(broker.links(Role.REGISTRY));
         if (namesTheGuest) {
-            roll.speaker(room, "guest", false, 0, wait);
+            roll.add(present(room, "guest", wait));
         }
         roll.finish();
     }
@@ -148,7 +156,19 @@ class RollsTest {
 
     private Mesh broker(Node node) {
         NodeContext context = context(node);
-        return ((SimProcess) context.env()).run(new Mesh(context, Role.BROKER));
+        Mesh mesh = new Mesh(context, Role.BROKER);
+        mesh.on(
+                Topic.CENSUS,
+                (from, in) -> Census.read(in, line -> {
+                    Census.Query query = (Census.Query) line;
+                    Census.Line answer = there.getOrDefault(mesh, List.of()).stream()
+                            .filter(each -> each.participant().equals(query.participant()))
+                            .map(Census.Line.class::cast)
+                            .findAny()
+                            .orElse(new Census.Absent(query.room(), query.participant()));
+                    new Census(List.of(from)).add(answer).finish();
+                }));
+        return ((SimProcess) context.env()).run(mesh);
     }
 
     private NodeContext context(Node node) {

@@ -89,7 +89,7 @@ class UnreportedBridgesTest {
 
     private void keepCalling(Mesh broker, List<Node> named) {
         world.after(ROLL_CALL_NS, () -> {
-            Census roll = new Census(broker.links(Role.REGISTRY), world.nowNs() / ROLL_CALL_NS, 1);
+            Census roll = new Census(broker.links(Role.REGISTRY));
             named.forEach(node -> roll.node(node.name()));
             roll.finish();
             keepCalling(broker, named);

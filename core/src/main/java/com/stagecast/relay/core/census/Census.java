@@ -8,10 +8,14 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Who is there, for operators, with each roll call. Bridges name their cell's servers to brokers, and brokers name those and their speakers
- * to the registry. Nothing is acknowledged: a name holds for {@link #CHANCES} times as long as its next is promised in.
+ * Who is there, with each roll call. Bridges name their cell's servers to brokers, and brokers name those and their
+ * speakers to the registry. A name holds for {@link #CHANCES} times as long as its next is promised in.
+ *
+ * <p>Every line stands alone, so a lost datagram says nothing of anybody. A speaker has left only when a broker says so,
+ * which it does unasked when they leave, and whenever the registry asks.
  */
 public final class Census {
     public static final int CHANCES = 3;
@@ -19,85 +23,95 @@ public final class Census {
     /** A floor holder who sends no frame for this long has not just paused. */
     public static final long SILENT_AFTER_NS = 10 * Timing.SECOND;
 
-    /** The topic, and a {@link Part} at its longest. */
-    private static final int HEAD_BYTES = 21;
-
     private final List<Link> to;
-    private final long call;
-    private final int longestWait;
-    private final Writer out = new Writer();
-    private final Writer lines = new Writer();
+    private final Writer out = new Writer().choice(Topic.CENSUS);
     private final Writer line = new Writer();
-    private int sent;
 
-    /**
-     * One datagram of a call. Only a whole call shows who is not there.
-     *
-     * @param call rises by one with each
-     * @param longestWait everybody who is there is named within this wait
-     * @param total how many parts the call has if this is its last, and otherwise 0
-     */
-    public record Part(long call, int longestWait, int total) {}
-
-    /** Waits are counted in roll calls. */
-    public interface Hearer {
-        /** Comes first in each datagram. */
-        void onCall(Part part);
-
-        void onNode(String name);
-
-        /** The bitrate is that of the audio which was admitted in the last few seconds. */
-        void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait);
+    /** What a floor holder's audio is like at a broker, from worst to best. */
+    public enum Sound {
+        SILENT,
+        LATE,
+        IN_TIME
     }
 
-    public Census(List<Link> to, long call, int longestWait) {
+    /** One statement or question. */
+    public sealed interface Line {}
+
+    public record Server(String name) implements Line {}
+
+    /**
+     * A connected speaker.
+     *
+     * @param kbitPerS of the audio that was admitted in the last few seconds
+     * @param callsToNext in how many roll calls they are named again
+     * @param ingestNodes the voice nodes that take in a holder's audio, the one on air first. Empty if it needs none
+     */
+    public record Present(
+            long room, String participant, Sound sound, int kbitPerS, int callsToNext, List<String> ingestNodes)
+            implements Line {}
+
+    /** A speaker who has missed {@link #CHANCES} calls at this broker, or was never there. */
+    public record Absent(long room, String participant) implements Line {}
+
+    /** From the registry, about a speaker whose name is overdue. */
+    public record Query(long room, String participant) implements Line {}
+
+    public Census(List<Link> to) {
         this.to = to;
-        this.call = call;
-        this.longestWait = longestWait;
+    }
+
+    public Census add(Line next) {
+        write(line.clear(), next);
+        if (out.length() + line.length() > Datagram.MAX_MESSAGE_BYTES) {
+            finish();
+        }
+        out.raw(line.array(), 0, line.length());
+        return this;
     }
 
     public void node(String name) {
-        add(line.clear().u8(1).text(name));
-    }
-
-    public void speaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
-        add(line.clear()
-                .u8(2)
-                .varint(room)
-                .text(participant)
-                .bool(silent)
-                .varint(kbitPerS)
-                .varint(wait));
+        add(new Server(name));
     }
 
     /** Sends the rest, even if that is nobody. */
     public void finish() {
-        send(sent + 1);
-    }
-
-    public static void read(Reader in, Hearer hearer) {
-        hearer.onCall(new Part(in.varint(), in.count(), in.count()));
-        while (in.remaining() > 0) {
-            switch (in.u8()) {
-                case 1 -> hearer.onNode(in.text());
-                case 2 -> hearer.onSpeaker(in.varint(), in.text(), in.bool(), in.count(), in.count());
-                default -> throw new MalformedException("unknown line in a census");
-            }
-        }
-    }
-
-    private void add(Writer next) {
-        if (HEAD_BYTES + lines.length() + next.length() > Datagram.MAX_MESSAGE_BYTES) {
-            send(0);
-        }
-        lines.raw(next.array(), 0, next.length());
-    }
-
-    private void send(int total) {
-        out.clear().choice(Topic.CENSUS).varint(call).varint(longestWait).varint(total);
-        out.raw(lines.array(), 0, lines.length());
         to.forEach(link -> link.send(out));
-        lines.clear();
-        sent++;
+        out.clear().choice(Topic.CENSUS);
+    }
+
+    public static void read(Reader in, Consumer<Line> hearer) {
+        while (in.remaining() > 0) {
+            hearer.accept(
+                    switch (in.u8()) {
+                        case 1 -> new Server(in.text());
+                        case 2 ->
+                            new Present(
+                                    in.varint(),
+                                    in.text(),
+                                    in.choice(Sound.values()),
+                                    in.count(),
+                                    in.count(),
+                                    in.list(Reader::text));
+                        case 3 -> new Absent(in.varint(), in.text());
+                        case 4 -> new Query(in.varint(), in.text());
+                        default -> throw new MalformedException("unknown line in a census");
+                    });
+        }
+    }
+
+    private static void write(Writer out, Line line) {
+        switch (line) {
+            case Server(String name) -> out.u8(1).text(name);
+            case Present each ->
+                out.u8(2)
+                        .varint(each.room())
+                        .text(each.participant())
+                        .choice(each.sound())
+                        .varint(each.kbitPerS())
+                        .varint(each.callsToNext())
+                        .list(each.ingestNodes(), Writer::text);
+            case Absent(long room, String participant) -> out.u8(3).varint(room).text(participant);
+            case Query(long room, String participant) -> out.u8(4).varint(room).text(participant);
+        }
     }
 }

@@ -124,7 +124,7 @@ public final class Bridge implements Machine, FrameSink {
 
     /** So that operators see the cell's servers while its directory is away. */
     private void takeCensus() {
-        Census census = new Census(mesh.links(Role.BROKER), 0, 1); // A broker needs no call whole.
+        Census census = new Census(mesh.links(Role.BROKER));
         census.node(self.name());
         mesh.links(Role.VOICE).stream().filter(Link::isUp).forEach(link -> census.node(link.node()));
         census.finish();

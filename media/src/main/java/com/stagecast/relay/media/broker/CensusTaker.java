@@ -9,11 +9,15 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** Tells the cells which floor holders are here, and the registry of every speaker and of the servers that bridges hear. */
 final class CensusTaker {
+    /** A departure is announced in six calls running. If all are lost, the registry asks. */
+    static final int FORGOTTEN_AFTER_CALLS = Census.CHANCES + 6;
+
     /** Holders are named in every call. The other speakers take turns, about this many at a time. */
     private static final int WAITING_PER_CALL = 1000;
 
@@ -21,7 +25,7 @@ final class CensusTaker {
     private final Airtime airtime;
     private final Microphones microphones;
     private final Set<String> nodes = new LinkedHashSet<>();
-    private long calls;
+    private int longestWait = 1;
     private long calledNs;
 
     CensusTaker(Mesh mesh, Airtime airtime, Microphones microphones) {
@@ -31,60 +35,90 @@ final class CensusTaker {
     }
 
     void onMessage(Link from, Reader in) {
-        if (from.role() != Role.BRIDGE) {
-            throw new MalformedException("only a bridge calls its cell's roll");
-        }
-        Census.read(in, new Census.Hearer() {
-            @Override
-            public void onCall(Census.Part part) {}
-
-            @Override
-            public void onNode(String name) {
-                Node node = mesh.catalog().node(name);
-                if (node != null && node.cell().equals(from.cell())) {
-                    nodes.add(name);
+        Census.read(in, line -> {
+            switch (line) {
+                case Census.Server(String name)
+                when from.role() == Role.BRIDGE -> {
+                    Node node = mesh.catalog().node(name);
+                    if (node != null && node.cell().equals(from.cell())) {
+                        nodes.add(name);
+                    }
                 }
-            }
-
-            @Override
-            public void onSpeaker(long room, String participant, boolean silent, int kbitPerS, int wait) {
-                throw new MalformedException("a bridge has no speakers");
+                case Census.Query(long room, String speaker)
+                when from.role() == Role.REGISTRY -> {
+                    Microphone microphone = microphones.find(room, speaker);
+                    Census.Line answer = microphone != null && microphone.callsMissed < Census.CHANCES
+                            ? present(microphone, holds(microphone))
+                            : new Census.Absent(room, speaker);
+                    new Census(List.of(from)).add(answer).finish();
+                }
+                default -> throw new MalformedException("not a line of a census for a broker");
             }
         });
     }
 
     void call(long nowNs, int connections, LongConsumer holderIsHere) {
-        int longestWait = 1 + connections / WAITING_PER_CALL;
-        Census roll = new Census(mesh.links(Role.REGISTRY), ++calls, longestWait);
+        longestWait = 1 + connections / WAITING_PER_CALL;
+        long lastNs = calledNs;
+        calledNs = nowNs;
+        Census roll = new Census(mesh.links(Role.REGISTRY));
         nodes.forEach(roll::node);
         nodes.clear();
         microphones.forEach(microphone -> {
-            Room room = mesh.catalog().room(microphone.room);
-            if (room == null) {
-                return;
-            }
-            boolean holds = microphone.speaker.equals(airtime.speakerOf(room));
             // A muted encoder's frames are far enough apart for its edge to pass for idle between them.
-            boolean spoke = microphone.highest() != microphone.highestAtRoll;
-            microphone.highestAtRoll = microphone.highest();
-            int kbitPerS = microphone.weigh();
+            boolean spoke = microphone.weigh();
             boolean attended = microphone.isAttended(nowNs);
             microphone.spokeNs = spoke ? nowNs : microphone.spokeNs;
-            microphone.rollsToWait--;
-            if (!spoke && !attended && !microphone.wasAttendedSince(calledNs)) {
-                microphone.rollsToWait = 0;
+            if (!spoke && !attended && !microphone.wasAttendedSince(lastNs)) {
+                onMissed(microphone, roll);
                 return;
             }
+            microphone.callsMissed = 0;
+            boolean holds = holds(microphone);
             if (holds && attended) {
                 holderIsHere.accept(microphone.room);
             }
-            if (holds || microphone.rollsToWait <= 0) {
+            if (--microphone.rollsToWait <= 0 || holds) {
                 microphone.rollsToWait = holds ? 1 : longestWait;
-                boolean silent = holds && microphone.spokeNs <= nowNs - Census.SILENT_AFTER_NS;
-                roll.speaker(microphone.room, microphone.speaker, silent, kbitPerS, microphone.rollsToWait);
+                roll.add(present(microphone, holds));
             }
         });
         roll.finish();
-        calledNs = nowNs;
+    }
+
+    private static void onMissed(Microphone microphone, Census roll) {
+        microphone.rollsToWait = 0;
+        microphone.callsMissed = Math.min(microphone.callsMissed + 1, FORGOTTEN_AFTER_CALLS);
+        if (microphone.callsMissed >= Census.CHANCES && microphone.callsMissed < FORGOTTEN_AFTER_CALLS) {
+            roll.add(new Census.Absent(microphone.room, microphone.speaker));
+        }
+    }
+
+    private boolean holds(Microphone microphone) {
+        Room room = mesh.catalog().room(microphone.room);
+        return room != null && microphone.speaker.equals(airtime.speakerOf(room));
+    }
+
+    private Census.Present present(Microphone microphone, boolean holds) {
+        List<String> ingestNodes = holds
+                ? microphone
+                        .ingestNodes(calledNs)
+                        .filter(name -> mesh.catalog().node(name) != null)
+                        .toList()
+                : List.of();
+        return new Census.Present(
+                microphone.room,
+                microphone.speaker,
+                holds ? soundOf(microphone) : Census.Sound.IN_TIME,
+                microphone.kbitPerS(),
+                holds ? 1 : longestWait,
+                ingestNodes);
+    }
+
+    private Census.Sound soundOf(Microphone holder) {
+        if (holder.isLate()) {
+            return Census.Sound.LATE;
+        }
+        return holder.spokeNs <= calledNs - Census.SILENT_AFTER_NS ? Census.Sound.SILENT : Census.Sound.IN_TIME;
     }
 }

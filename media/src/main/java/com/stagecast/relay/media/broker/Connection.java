@@ -6,6 +6,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
@@ -36,6 +37,10 @@ final class Connection {
     final Microphone microphone;
     final long openedNs;
     final PeerClock clock = new PeerClock();
+
+    /** Counts the frames that have expired by the time they get here. */
+    final Lateness expiry = new Lateness();
+
     long heardNs;
     Supply supply;
     boolean rests;
@@ -51,6 +56,8 @@ final class Connection {
     private @Nullable SpeakerPass pass;
     private boolean sureOfRoom;
     private long falteredNs;
+    private long audioNs = Long.MIN_VALUE;
+    private boolean saysLate;
 
     Connection(Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone, long nowNs) {
         this.session = session;
@@ -73,6 +80,15 @@ final class Connection {
 
     boolean isAlive(long nowNs) {
         return nowNs - heardNs < DEAD_AFTER_NS + (rests ? SpeakMessage.Ping.REST_NS : 0);
+    }
+
+    boolean isLate() {
+        return saysLate || expiry.isLate();
+    }
+
+    /** An encoder that pauses its transmission in a silence still sends every 400 ms. */
+    boolean hadAudio(long nowNs) {
+        return audioNs > nowNs - Timing.SECOND;
     }
 
     boolean isInTime(long nowNs) {
@@ -101,6 +117,8 @@ final class Connection {
 
     void onPing(SpeakMessage.Ping ping) {
         supply = hello.yields() ? ping.supply() : Supply.IN_TIME;
+        saysLate = ping.supply() == Supply.LATE;
+        audioNs = supply == Supply.IDLE ? audioNs : heardNs;
         defers = hello.yields() && ping.defers();
         mayBeReplaced = !hello.yields() && ping.defers();
         rests = ping.rests();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One participant's voice in one room, across restarts of their application. One source is live at a time, and each
@@ -28,7 +29,7 @@ final class Microphone {
     boolean wasShed;
 
     // The CensusTaker's notes.
-    long highestAtRoll;
+    int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
     long spokeNs = Long.MIN_VALUE;
     int rollsToWait;
 
@@ -54,6 +55,7 @@ final class Microphone {
 
     private long refusedStart;
     private long newestMediaUs;
+    private long highestAtRoll;
     private long bytesSinceRoll;
     private double kbitPerS;
 
@@ -188,6 +190,24 @@ final class Microphone {
                 .anyMatch(each -> isLive(each) && each.supply != Supply.IDLE && each.heardNs > sinceNs);
     }
 
+    /** Whether the live source's audio is late, by its own word or because it keeps expiring on the way here. */
+    boolean isLate() {
+        return connections.stream().anyMatch(each -> isLive(each) && each.isLate())
+                && connections.stream()
+                        .noneMatch(each -> isLive(each) && each.supply == Supply.IN_TIME && !each.isLate());
+    }
+
+    /** The nodes that have brought audio of late, the live source's first. There are none if that one needs no node. */
+    Stream<String> ingestNodes(long nowNs) {
+        return origin.node().isEmpty()
+                ? Stream.empty()
+                : connections.stream()
+                        .filter(each -> each.hadAudio(nowNs))
+                        .sorted(Comparator.comparing(each -> !isLive(each)))
+                        .map(each -> each.hello.origin().node())
+                        .distinct();
+    }
+
     boolean isLive(Connection connection) {
         return hasSource && connection.hello.source() == source;
     }
@@ -224,10 +244,17 @@ final class Microphone {
         bytesSinceRoll += frame.payloadBytes();
     }
 
-    /** Call it at each roll. Returns the bitrate, smoothed over a few of them. */
-    int weigh() {
+    /** Call it at each roll. Says whether any frame was admitted since the last. */
+    boolean weigh() {
+        boolean spoke = highest() != highestAtRoll;
+        highestAtRoll = highest();
         kbitPerS += (8.0 * bytesSinceRoll * Timing.MS / SpeakerState.ROLL_CALL_NS - kbitPerS) / 4;
         bytesSinceRoll = 0;
+        return spoke;
+    }
+
+    /** Smoothed over a few rolls. */
+    int kbitPerS() {
         return (int) Math.round(kbitPerS);
     }
 }

@@ -51,6 +51,7 @@ final class Microphones {
     private boolean isUnused(Microphone microphone) {
         Room room = catalog.room(microphone.room);
         return microphone.connections.isEmpty()
+                && microphone.callsMissed == CensusTaker.FORGOTTEN_AFTER_CALLS
                 && (room == null || !room.floor().speaker().equals(microphone.speaker));
     }
 }

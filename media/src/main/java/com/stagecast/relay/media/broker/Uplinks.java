@@ -37,6 +37,7 @@ final class Uplinks {
             if (!microphone.isNew(frame) || !connection.spend(now)) {
                 continue;
             }
+            connection.expiry.onFrame(!frame.isTooOld(now), now);
             if (gate.admit(microphone.room, microphone.speaker, frame)) {
                 long hole = frame.sequence() - microphone.nextDue();
                 if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !microphone.wasShed) {

@@ -21,6 +21,7 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -207,6 +208,42 @@ class OnAirTest {
 
         assertThat(speakers().air()).isEqualTo(Read.Air.UNKNOWN);
         assertThat(told()).containsExactly("ann SPEAKER_CONNECTED");
+    }
+
+    @Test
+    void saysThatAHolderIsLateWhoseFramesExpireOnTheirWayToTheBrokers() {
+        Address ann = stage.ann(SpeakerOptions.DEFAULT).device.address();
+        stage.run(2 * SECOND);
+
+        stage.delayNs = (from, _) -> from.equals(ann) ? 450 * MS : MS;
+        stage.run(2500 * MS);
+
+        assertThat(speakers().air()).isEqualTo(Read.Air.LATE);
+    }
+
+    @Test
+    void tellsOfEachDepartureWithinFiveSecondsAndOfNoOtherWhileAFifthOfTheCensusIsLost() {
+        List<Stage.Caster> guests = IntStream.range(0, 80)
+                .mapToObj(i -> stage.cluster.token("a-long-name-".repeat(4) + i, ROOM, Claims.Access.SPEAKER))
+                .map(token -> stage.new Caster(token, SpeakerOptions.DEFAULT))
+                .toList();
+        stage.run(3 * SECOND);
+        List<Address> brokers = addresses(Role.BROKER);
+        List<Address> members = addresses(Role.REGISTRY);
+        Random random = new Random(1);
+        stage.lost = (from, to) ->
+                ((brokers.contains(from) && members.contains(to)) || (members.contains(from) && brokers.contains(to)))
+                        && random.nextInt(5) == 0;
+        long lastId = events().getLast().id();
+
+        for (int left = 5; left <= 30; left += 5) {
+            guests.subList(left - 5, left).forEach(guest -> guest.device.kill());
+            stage.run(5 * SECOND);
+            assertThat(stage.cluster.ok(new Read.ListEvents(ROOM, lastId, 100)).events())
+                    .extracting(Event::type)
+                    .hasSize(left)
+                    .containsOnly(SPEAKER_LOST);
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.stagecast.relay.system.web;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
@@ -95,6 +96,8 @@ class DeclaredSourceTest {
         Studio.Page main = studio.new Page('M', 1, MAIN);
         main.ageMs = 280;
         studio.run(3000);
+        assertThat(studio.cluster.ok(new Read.ListSpeakers("final", "", 10)).air())
+                .isEqualTo(Read.Air.LATE);
         assertThat(main.status().late()).isTrue();
         assertThat(main.status().onAir()).isFalse();
         assertThat(studio.gapMsSince(studio.now() - 2000 * MS)).isLessThan(50);

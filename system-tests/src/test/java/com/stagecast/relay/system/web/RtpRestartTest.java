@@ -3,12 +3,13 @@ package com.stagecast.relay.system.web;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,16 +48,32 @@ class RtpRestartTest {
     }
 
     @Test
-    @KnownIssue("the gap while its node is away")
-    void isHeardWhileItsNodeIsAway() {
+    void isReportedAsUnprotectedWheneverNoOtherMachineWouldCoverForIt() {
+        studio.new Encoder('B', 1, 2);
+        Studio.Encoder elsewhere = studio.new Encoder('C', 2, 3, false);
+        assertUnprotectedSoon(true);
+
+        elsewhere.on = true;
+        assertUnprotectedSoon(false);
+
         long sinceNs = studio.now();
-
         studio.edges.kill(encoder.node);
-        studio.run(2000);
-
+        assertUnprotectedSoon(true);
         assertThat(studio.gapMsSince(sinceNs))
                 .as("the gap while its node is away")
                 .isLessThan(500);
+
+        studio.new App('S', SpeakerOptions.DEFAULT);
+        assertUnprotectedSoon(false);
+    }
+
+    private void assertUnprotectedSoon(boolean expected) {
+        studio.run(2500);
+        assertThat(studio.cluster.ok(new Read.ListSpeakers("final", "", 10)).unprotected())
+                .isEqualTo(expected);
+        assertThat(studio.cluster.ok(new Read.GetOverview("", 0, 10)).unusual()).hasSize(expected ? 1 : 0);
+        assertThat(studio.cluster.nodes(Role.REGISTRY).getFirst().counter("unprotected_rooms"))
+                .isEqualTo(expected ? 1 : 0);
     }
 
     @ParameterizedTest
