@@ -5,6 +5,7 @@ import static com.stagecast.relay.raft.Internals.field;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.LockedElections;
 import org.apache.ratis.util.LifeCycle;
 
 /**
@@ -21,7 +22,9 @@ final class Enfranchisement {
         }
         try {
             Object role = field(division, "role");
-            Method follow = role.getClass().getDeclaredMethod("startFollowerState", division.getClass(), Object.class);
+            Method follow = LockedElections.class
+                    .getSuperclass()
+                    .getDeclaredMethod("startFollowerState", division.getClass(), Object.class);
             follow.setAccessible(true);
             synchronized (division) {
                 LifeCycle life = (LifeCycle) field(division, "lifeCycle");
