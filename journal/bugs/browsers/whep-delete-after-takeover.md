@@ -16,3 +16,16 @@ Heeding that word was not tried: a woken node also sends it for players that it 
 **Cost.** About 45 bytes in a message between nodes, and a name and a map entry for each player on its standby. Not measured.
 
 **Test.** `WhepDeleteTest`. Its `endsThePlayerJustAfter…` and `endsThePlayerAsIts…` show what is left, and are expected to fail.
+
+## The second fix: ask both servers
+
+What was left had one cause: the node that got the request guessed who held the player. Now a session's name lists both of its servers, and `SessionRequests` asks both, every time.
+A deletion is a message of its own, so it cannot be mistaken for a woken node's word that it has lost a player. The redirects inside a cell are gone, which WHIP clients need not follow anyway.
+
+| Option | Why not |
+|---|---|
+| Ask the whole cell about an unknown name | 40 datagrams for a request that needs no token, and one dead server of 40 would make every answer unsure |
+| Pass the request on by HTTP, to other cells too | Cells would talk to each other, and a node would have to reach its neighbours' public URLs |
+| Answer 200 when the silent server has been absent for long | A paused server that wakes sends audio again, so the 200 would be false |
+
+The price is that a `DELETE` gets 503 for as long as one of the two servers is down, although the other has ended the session. Both tests that were expected to fail now pass.

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.http.AnyOrigin;
 import com.stagecast.relay.edge.http.RoomPage;
+import com.stagecast.relay.edge.http.SessionRoutes;
 import com.stagecast.relay.edge.http.Signalling;
 import com.stagecast.relay.edge.http.Signposts;
 import com.stagecast.relay.edge.ingest.Declaration;
@@ -17,6 +18,7 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
+import com.stagecast.relay.edge.session.SessionRequests;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.socket.Sockets;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
@@ -46,6 +48,7 @@ public final class Edge implements Signalling.Openers {
     private final Playback playback;
     private final Ingest ingest;
     private final Resources resources;
+    private final SessionRequests sessionRequests;
     private final @Nullable Registrations rtp;
 
     public Edge(
@@ -62,6 +65,7 @@ public final class Edge implements Signalling.Openers {
         Env env = context.env();
         resources = new Resources(env, context.self().name());
         Timers timers = new Timers(env);
+        sessionRequests = new SessionRequests(env, context.self(), voice.mesh(), resources, timers);
         Relay relay = new Relay(List.of(config.ownVoice()), context.identity().trust());
         ingest = new Ingest(
                 env, context.self().name(), voice.receipts(), voice.mesh().catalog(), relay, ports, timers);
@@ -98,6 +102,7 @@ public final class Edge implements Signalling.Openers {
         Signposts signposts = new Signposts(context.self(), voice, config);
         Doorman doorman = new Doorman(context.env());
         new Signalling(this, context.env()::post, doorman, resources, signposts).addTo(new AnyOrigin(routes));
+        new SessionRoutes(context.env()::post, sessionRequests, signposts).addTo(new AnyOrigin(routes));
         RoomPage.addTo(routes);
         new Sockets(context, voice, signposts, httpCounters)
                 .addTo(routes, doorman, this::speak, resources, config.ownVoice());
@@ -107,6 +112,10 @@ public final class Edge implements Signalling.Openers {
     /** The sessions that requests can name. */
     public Resources resources() {
         return resources;
+    }
+
+    public SessionRequests sessionRequests() {
+        return sessionRequests;
     }
 
     @Override

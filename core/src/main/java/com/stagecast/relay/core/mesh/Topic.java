@@ -20,6 +20,8 @@ public enum Topic {
     PROPOSAL,
     /** Between the voice server of a WebRTC player and its standby. */
     WEBRTC,
+    /** A request for a WHIP, WHEP or RTP session's URL, passed on to the voice servers that may hold it. */
+    SESSIONS,
     /** Proofs of identity on an open link, while the cluster key is replaced. */
     KEYS,
     /** A voice server's wall clock, to the others of its cell. */

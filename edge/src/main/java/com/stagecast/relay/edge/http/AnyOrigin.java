@@ -11,7 +11,7 @@ public record AnyOrigin(Routes routes) {
                 path,
                 request -> handler.handle(request)
                         .thenApply(response -> response.withHeader("Access-Control-Allow-Origin", "*")
-                                .withHeader("Access-Control-Expose-Headers", "Location, Retry-After")));
+                                .withHeader("Access-Control-Expose-Headers", "Link, Location, Retry-After")));
     }
 
     /** Answers the question that a browser asks before it sends a token. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.http;
 
+import static com.stagecast.relay.edge.http.MediaTypes.SDP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -16,12 +17,10 @@ import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.protocol.wire.Reason;
 import java.net.URI;
 import java.security.SecureRandom;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** WHIP (RFC 9725), WHEP and the registration of plain RTP, for callers from any origin. */
@@ -39,11 +38,11 @@ public final class Signalling {
         void registerRtp(int ssrc, String token, Client client);
     }
 
-    private static final String SDP = "application/sdp";
-    private static final String SDP_FRAGMENT = "application/trickle-ice-sdpfrag";
-    private static final String ICE_FRAGMENT = "a=ice-ufrag:";
-    private static final String SESSIONS = "/v1/sessions/";
     private static final SecureRandom SALTS = new SecureRandom();
+
+    /** By these two headers a player knows a WHEP endpoint. */
+    private static final Response WHEP_ENDPOINT =
+            Response.of(200, SDP, new byte[0]).withHeader("Link", "<urn:ietf:params:whep>; rel=\"profile\"");
 
     private final Openers openers;
     private final Executor loop;
@@ -64,18 +63,10 @@ public final class Signalling {
         routes.add("POST", "/v1/whip", request -> onOffer(request, false));
         routes.add("PUT", "/v1/rtp/{ssrc}", this::onRtp);
         routes.add("GET", "/v1/servers", _ -> CompletableFuture.supplyAsync(this::servers, loop));
-        routes.add("DELETE", SESSIONS + "{name}", request -> withSession(request, Signalling::delete));
-        routes.add(
-                "PATCH",
-                SESSIONS + "{name}",
-                request -> withSession(
-                        request, resource -> patch(request, resource).now()));
-        // OBS puts a relative Location in place of the whole path.
-        routes.add("DELETE", "/sessions/{name}", request -> withSession(request, Signalling::delete));
-        for (String path : new String[] {"/v1/whep", "/v1/whip", SESSIONS + "{name}"}) {
-            routes.add("GET", path, _ -> Response.empty(204).now());
-            routes.addPreflight(path, SDP);
-        }
+        routes.add("GET", "/v1/whep", _ -> WHEP_ENDPOINT.now());
+        routes.add("GET", "/v1/whip", _ -> Response.empty(204).now());
+        routes.addPreflight("/v1/whep", SDP);
+        routes.addPreflight("/v1/whip", SDP);
     }
 
     private Response servers() {
@@ -86,7 +77,7 @@ public final class Signalling {
     }
 
     private CompletionStage<Response> onOffer(Request request, boolean listens) {
-        if (!hasType(request, SDP)) {
+        if (!MediaTypes.isOf(request, SDP)) {
             return Response.text(415, "send an offer as " + SDP + "\n").now();
         }
         try {
@@ -167,54 +158,9 @@ public final class Signalling {
     private String sessionsFrom(Request request) {
         String own = request.path().endsWith("/whip") ? signposts.ownUrl() : null;
         if (own != null && !URI.create(own).getPath().isEmpty()) {
-            return own + SESSIONS;
+            return own + SessionRoutes.PATH;
         }
         return request.params().containsKey("ssrc") ? "../sessions/" : "sessions/";
-    }
-
-    private CompletionStage<Response> withSession(
-            Request request, Function<Resources.Resource, CompletionStage<Response>> action) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            Resources.Resource resource = resources.find(request.param("name"));
-                            if (resource != null) {
-                                return action.apply(resource);
-                            }
-                            String owner = signposts.urlOfOther(resources.holderOf(request.param("name")));
-                            return owner == null
-                                    ? Response.text(404, "there is no such session\n")
-                                            .now()
-                                    : Response.empty(307)
-                                            .withHeader("Location", owner + request.path())
-                                            .now();
-                        },
-                        loop)
-                .thenCompose(Function.identity());
-    }
-
-    private static CompletionStage<Response> delete(Resources.Resource resource) {
-        CompletableFuture<Boolean> forGood = new CompletableFuture<>();
-        resource.session().closeForGood(forGood::complete);
-        return forGood.thenApply(sure -> sure
-                ? Response.empty(200)
-                : Response.text(500, "it has ended, but the node's disk fails, so a restart may bring it back\n"));
-    }
-
-    /** A lite agent learns the client's addresses from its checks, so trickled candidates need no action. */
-    private static Response patch(Request request, Resources.Resource resource) {
-        if (!hasType(request, SDP_FRAGMENT)) {
-            return Response.text(415, "send candidates as " + SDP_FRAGMENT + "\n");
-        }
-        boolean restarts = new String(request.body(), UTF_8)
-                .lines()
-                .anyMatch(line ->
-                        line.startsWith(ICE_FRAGMENT) && !line.strip().equals(ICE_FRAGMENT + resource.iceFragment()));
-        return restarts ? Response.text(422, "ICE cannot be restarted: post a new offer\n") : Response.empty(204);
-    }
-
-    private static boolean hasType(Request request, String wanted) {
-        String type = request.header("Content-Type");
-        return type != null && type.toLowerCase(Locale.ROOT).startsWith(wanted);
     }
 
     /** What it takes to send a player on to another node. */

@@ -2,7 +2,7 @@ package com.stagecast.relay.edge.http;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.EdgeConfig;
-import com.stagecast.relay.edge.session.Resources;
+import com.stagecast.relay.edge.session.SessionName;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.Route;
@@ -44,14 +44,15 @@ public final class Signposts {
 
     /** The URL of the other node that opened this session, for a request that a load balancer has sent astray. */
     public @Nullable String ownerOf(String session) {
-        return urlOfOther(Resources.nodeOf(session));
+        Node first = voice.mesh().catalog().node(SessionName.firstServer(session));
+        return first == null || first.name().equals(self.name()) ? null : urlOf(first);
     }
 
-    /** Null for this node, and for one that is unknown. */
+    /** The same, but only if that node is in another cell. */
     @Nullable
-    String urlOfOther(String name) {
-        Node other = voice.mesh().catalog().node(name);
-        return other == null || other.name().equals(self.name()) ? null : urlOf(other);
+    String inAnotherCell(String session) {
+        Node first = voice.mesh().catalog().node(SessionName.firstServer(session));
+        return first == null || first.cell().equals(self.cell()) ? null : urlOf(first);
     }
 
     List<String> all() {

@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reason;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ public final class Resources {
     private final String node;
     private final Map<String, Resource> byName = new HashMap<>();
     private final Map<Session, Resource> bySession = new HashMap<>();
-    private final Map<String, String> heldElsewhere = new HashMap<>();
+    private final Map<String, Runnable> standbys = new HashMap<>();
 
     /** One session, and the status socket that follows it if there is one. */
     public final class Resource {
@@ -62,28 +63,28 @@ public final class Resources {
         this.node = node;
     }
 
-    /** The node to ask for a session that is not here: the one for which this node stands by, or else the one that opened it. */
-    public String holderOf(String name) {
-        return heldElsewhere.getOrDefault(name, nodeOf(name));
+    /** Takes what ends this node's part as the session's standby. */
+    public void standBy(String name, Runnable end) {
+        standbys.put(name, end);
     }
 
-    public void standBy(String name, String holder) {
-        heldElsewhere.put(name, holder);
+    /** Says whether this node stood by for the session. */
+    boolean endStandby(String name) {
+        Runnable end = standbys.get(name);
+        if (end != null) {
+            end.run();
+        }
+        return end != null;
     }
 
     public void stopStandingBy(String name) {
-        heldElsewhere.remove(name);
-    }
-
-    /** The node that a session's name starts with. */
-    public static String nodeOf(String name) {
-        return name.substring(0, Math.max(0, name.lastIndexOf('.')));
+        standbys.remove(name);
     }
 
     /** A session that is opened again, as a repeated RTP registration is, keeps its name. */
     public Resource add(Session session, String iceFragment) {
         Resource known = bySession.get(session);
-        return known != null ? known : add(session, iceFragment, newName());
+        return known != null ? known : add(session, iceFragment, newName(session.standbys()));
     }
 
     public Resource add(Session session, String iceFragment, String name) {
@@ -119,9 +120,13 @@ public final class Resources {
     }
 
     public String newName() {
+        return newName(List.of());
+    }
+
+    private String newName(List<String> itsStandbys) {
         byte[] secret = new byte[16];
         env.random().nextBytes(secret);
-        return node + "." + HexFormat.of().formatHex(secret);
+        return SessionName.of(node, itsStandbys, HexFormat.of().formatHex(secret));
     }
 
     public @Nullable Resource find(String name) {
@@ -132,7 +137,7 @@ public final class Resources {
     public void follow(String name, Client follower) {
         Resource resource = byName.get(name);
         if (resource == null || resource.follower != null) {
-            follower.onEnded(nodeOf(name).equals(node) ? null : Reason.WRONG_SERVER, 0);
+            follower.onEnded(SessionName.firstServer(name).equals(node) ? null : Reason.WRONG_SERVER, 0);
             return;
         }
         resource.follower = follower;

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.session;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One client's stay on an edge, as a listener or a speaker. Use it on the voice server's thread. */
@@ -12,6 +13,11 @@ public interface Session {
     /** Takes a receipt, and for a speaker the pass that goes with it. */
     interface Renewed {
         void accept(byte[] receipt, byte[] pass);
+    }
+
+    /** The other servers that may ever take it over. */
+    default List<String> standbys() {
+        return List.of();
     }
 
     /** Ends it at the client's wish. */

@@ -198,6 +198,11 @@ final class Player implements Session, Connection.Events {
     }
 
     @Override
+    public List<String> standbys() {
+        return cohort.standby == null ? List.of() : List.of(cohort.standby.name());
+    }
+
+    @Override
     public void close() {
         end(null, true);
     }

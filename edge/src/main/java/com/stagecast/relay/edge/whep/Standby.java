@@ -130,7 +130,7 @@ final class Standby implements Absences.Watcher {
             cohorts.put(terms.id(), cohort);
         }
         Ward ward = new Ward(this, cohort, credentials, name);
-        playback.resources.standBy(name, cohort.owner);
+        playback.resources.standBy(name, ward::end);
         cohort.wards.add(ward);
         wards.put(ward.id(), ward);
         env.counters().get("whep_standing_by").set(wards.size());

@@ -228,6 +228,33 @@ class EdgeRoutesTest {
                 .containsExactly(204, 422, 415, 422, 400, 200);
     }
 
+    @Test
+    void aPatchThatIsNoFragmentIsRefusedAndEndsNothing() throws Exception {
+        HttpResponse<String> created = send("POST", "/v1/whip", speakersToken(), "application/sdp", SENDING);
+        String session = "/v1/" + created.headers().firstValue("Location").orElseThrow();
+        String candidate =
+                "m=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=mid:0\r\na=candidate:1 1 udp 2122260223 ::1 5000 typ host\r\n";
+
+        assertThat(List.of(
+                        send("PATCH", session, "", FRAGMENT, "{\"candidate\": 1}"),
+                        send("PATCH", session, "", FRAGMENT, "a=candidate:1 1 udp\r\n"),
+                        send("PATCH", session, "", FRAGMENT, ""),
+                        send("PATCH", session, "", "application/sdp", SENDING),
+                        send("PATCH", session, "", FRAGMENT, candidate),
+                        send("DELETE", session, "", FRAGMENT, "")))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(400, 400, 400, 422, 204, 200);
+    }
+
+    @Test
+    void aPlayerCanTellTheWhepEndpointByItsHead() throws Exception {
+        HttpResponse<String> head = send("HEAD", "/v1/whep", "", FRAGMENT, "");
+
+        assertThat(head.statusCode()).isEqualTo(200);
+        assertThat(head.headers().firstValue("Content-Type")).hasValue("application/sdp");
+        assertThat(head.headers().firstValue("Link")).hasValue("<urn:ietf:params:whep>; rel=\"profile\"");
+    }
+
     /** The first thing that the route says, once it is not too busy to say anything. */
     private static String knock(String route, String token) throws Exception {
         String[] parts = route.replaceAll("\\{\\w+}", "7").split(" ", 2);

@@ -17,6 +17,7 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.edge.session.SessionName;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
@@ -183,7 +184,9 @@ final class Show implements Client {
     @Override
     public void onOpened(Session opened, String text) {
         session = opened;
-        resource = edges.on(owner).resources().add(opened, "", owner.name() + "." + ++sessions);
+        resource = edges.on(owner)
+                .resources()
+                .add(opened, "", SessionName.of(owner.name(), opened.standbys(), "" + ++sessions));
         answer = text;
     }
 

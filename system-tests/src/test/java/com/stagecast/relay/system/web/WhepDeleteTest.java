@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.edge.session.Resources;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.edge.session.SessionRequests.Answer;
+import com.stagecast.relay.edge.session.SessionRequests.Outcome;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +36,7 @@ class WhepDeleteTest {
         }
 
         assertDeletedAt(show.owner);
-        assertThat(show.edges.on(show.owner).resources().holderOf(name)).isEqualTo(show.owner.name());
+        assertThat(deleteAt(show.owner)).isEqualTo(Outcome.NO_SUCH_SESSION);
     }
 
     @Test
@@ -40,7 +44,36 @@ class WhepDeleteTest {
         show.edges.kill(show.owner);
         show.run(3000);
 
-        assertDeletedAt(show.standby);
+        assertThat(deleteAt(show.standby))
+                .as("a dead server looks like a paused one")
+                .isEqualTo(Outcome.UNSURE);
+        assertSilent();
+    }
+
+    @Test
+    void endsThePlayerAtAServerThatWakesAfterTheAnswer() {
+        show.edges.pause(show.owner, 4 * Timing.SECOND);
+
+        assertThat(deleteAt(show.standby)).isEqualTo(Outcome.UNSURE);
+        show.run(2500);
+
+        assertSilent();
+    }
+
+    @Test
+    void endsThePlayerThroughAThirdServerOfItsCell() {
+        Node third = show.cluster.nodes(Role.VOICE).stream()
+                .map(SimNode::node)
+                .filter(node -> !node.equals(show.owner) && !node.equals(show.standby))
+                .findFirst()
+                .orElseThrow();
+        List<Answer> found = new ArrayList<>();
+        show.edges.on(third).sessionRequests().lookUp(name, found::add);
+        show.edges.on(third).sessionRequests().delete(name + "0", found::add);
+        show.run(100);
+
+        assertThat(found).extracting(Answer::outcome).containsExactlyInAnyOrder(Outcome.DONE, Outcome.NO_SUCH_SESSION);
+        assertDeletedAt(third);
     }
 
     @Test
@@ -61,7 +94,6 @@ class WhepDeleteTest {
     }
 
     @Test
-    @KnownIssue("the session that is deleted")
     void endsThePlayerJustAfterItsFirstServerHasStartedAgain() throws Exception {
         restart(show.owner);
 
@@ -70,12 +102,11 @@ class WhepDeleteTest {
 
     /** The request has waited out the pause, and is served before the standby's word is read. */
     @Test
-    @KnownIssue("the players at the standby")
     void endsThePlayerAsItsFirstServerWakes() {
         show.edges.pause(show.owner, 4 * Timing.SECOND);
         show.run(3990);
 
-        show.session.close();
+        assertDeletedAt(show.owner);
         show.run(2000);
 
         assertThat(show.counter(show.standby, "whep_players"))
@@ -90,20 +121,25 @@ class WhepDeleteTest {
     }
 
     private void assertDeletedAt(Node asked) {
-        Resources resources = show.edges.on(asked).resources();
-        if (resources.find(name) == null) { // a redirect
-            resources = show.edges
-                    .on(show.cluster.node(resources.holderOf(name)).node())
-                    .resources();
-        }
-        assertThat(resources.find(name)).as("the session that is deleted").isNotNull();
+        assertThat(deleteAt(asked)).isEqualTo(Outcome.DONE);
+        assertSilent();
+        assertThat(show.edges.on(show.owner).resources().find(name)).isNull();
+    }
 
-        resources.find(name).session().close();
+    private Outcome deleteAt(Node asked) {
+        List<Answer> answers = new ArrayList<>();
+        show.edges.on(asked).sessionRequests().delete(name, answers::add);
+        assertThat(show.cluster.world().runUntil(() -> !answers.isEmpty(), 3 * Timing.SECOND))
+                .isTrue();
+        return answers.getFirst().outcome();
+    }
+
+    private void assertSilent() {
         show.run(100);
         int packets = show.packets.size();
         show.run(1000);
 
         assertThat(show.packets).hasSize(packets);
-        assertThat(resources.find(name)).isNull();
+        assertThat(show.edges.on(show.standby).resources().find(name)).isNull();
     }
 }
