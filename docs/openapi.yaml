@@ -315,6 +315,7 @@ paths:
                         url: { type: string }
                         secret: { type: string, description: Signs its posts. }
                         delivered: { type: integer, description: The last event that it is known to have taken. }
+                        disabled: { type: boolean, description: Its receiver answered 410. Set it again to go on from there. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/webhooks/{name}:

@@ -2,6 +2,7 @@ package com.stagecast.relay.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.testing.RealTime;
@@ -11,6 +12,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -87,6 +89,35 @@ class WebhookTest {
 
         assertThat(next.body()).contains("second", "third");
         assertThat(answer(TAKEN)).isEqualTo(next);
+    }
+
+    @Test
+    void aReceiverThatIsGoneIsLeftAloneUntilItIsSetAgain() throws IOException {
+        Post refused = answer("410 Gone|Content-Length: 0");
+        assertNoPostFor(1500);
+        registry.restartServer();
+        assertNoPostFor(1500);
+
+        registry.call(new Write.PutWebhook("backend", SoloRegistry.urlOf(receiver.getLocalPort()) + "/hook"));
+
+        assertThat(answer(TAKEN)).isEqualTo(refused);
+    }
+
+    @Test
+    void aReceiverThatAsksForAWaitGetsIt() throws IOException {
+        Post refused = answer("429 Too Many Requests|Retry-After: 2");
+        long refusedNs = System.nanoTime();
+
+        assertThat(answer("503 Later|Retry-After: Fri, 01 Jan 2100 00:00:00 GMT"))
+                .isEqualTo(refused);
+        assertThat(System.nanoTime() - refusedNs).isGreaterThan(1_000_000_000);
+        assertNoPostFor(2000);
+    }
+
+    private void assertNoPostFor(int durationMs) throws IOException {
+        receiver.setSoTimeout(durationMs);
+        assertThatThrownBy(receiver::accept).isInstanceOf(SocketTimeoutException.class);
+        receiver.setSoTimeout(30_000);
     }
 
     /** Takes the next whole post. The bars in the answer's head stand for the ends of lines. */

@@ -29,9 +29,14 @@ public final class WebhookSender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration COMMIT_INTERVAL = Duration.ofMillis(5);
-    private static final Duration POST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POST_TIMEOUT = Duration.ofSeconds(20);
     private static final long FIRST_RETRY_NS = Timing.SECOND / 2;
     private static final long LONGEST_RETRY_NS = 60 * Timing.SECOND;
+
+    /** A receiver that asks for longer is tried again sooner, since events are kept only for so long. */
+    private static final long LONGEST_ASKED_NS = 3600 * Timing.SECOND;
+
+    private static final int GONE = 410;
 
     private final Env env;
     private final Outbox outbox;
@@ -46,6 +51,9 @@ public final class WebhookSender implements AutoCloseable {
         long postAtNs;
         long retryNs = FIRST_RETRY_NS;
     }
+
+    /** Why a receiver did not take a post, and what it asked for. */
+    private record Failure(String reason, long waitNs, boolean gone) {}
 
     private WebhookSender(Env env, Outbox outbox) {
         this.env = env;
@@ -97,24 +105,27 @@ public final class WebhookSender implements AutoCloseable {
             return;
         }
         WebhookPost post = new WebhookPost(hook.url(), outbox.secrets(hook.name()), page, env.wallMs());
-        Future<Integer> status = posts.submit(post::send);
+        Future<WebhookPost.Answer> answer = posts.submit(post::send);
         receiver.postAtNs = Long.MAX_VALUE;
         Thread.startVirtualThread(() -> {
-            String failure = failureOf(status);
+            Failure failure = failureOf(answer);
             env.post(() -> onPosted(hook, receiver, page.next(), failure));
         });
     }
 
     /** Waits for a post, however it ends. Returns why the receiver did not take it, or null if it did. */
-    private static @Nullable String failureOf(Future<Integer> post) {
+    private static @Nullable Failure failureOf(Future<WebhookPost.Answer> post) {
         try {
-            int status = post.get(POST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-            return status / 100 == 2 ? null : "it answered " + status;
+            WebhookPost.Answer answer = post.get(POST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            long waitNs = Math.min(TimeUnit.NANOSECONDS.convert(answer.retryAfter()), LONGEST_ASKED_NS);
+            return answer.status() / 100 == 2
+                    ? null
+                    : new Failure("it answered " + answer.status(), waitNs, answer.status() == GONE);
         } catch (ExecutionException e) {
-            return String.valueOf(e.getCause());
+            return new Failure(String.valueOf(e.getCause()), 0, false);
         } catch (TimeoutException | InterruptedException e) {
             post.cancel(true);
-            return "it did not answer within " + POST_TIMEOUT.toSeconds() + " s";
+            return new Failure("it did not answer within " + POST_TIMEOUT.toSeconds() + " s", 0, false);
         }
     }
 
@@ -123,26 +134,29 @@ public final class WebhookSender implements AutoCloseable {
         return hook.secret() + hook.url();
     }
 
-    private void onPosted(Read.Webhook hook, Receiver receiver, long lastEvent, @Nullable String failure) {
-        boolean taken = failure == null;
+    /** The log names a webhook, and never its URL, which may hold a secret. */
+    private void onPosted(Read.Webhook hook, Receiver receiver, long lastEvent, @Nullable Failure failure) {
         boolean wasFailing = receiver.retryNs > FIRST_RETRY_NS;
-        // By name, since a URL may hold a secret.
-        if (!taken && !wasFailing) {
-            LOG.warn("webhook {} fails, and will be tried until it works: {}", hook.name(), failure);
-        } else if (taken && wasFailing) {
-            LOG.info("webhook {} works again", hook.name());
-        }
         env.counters()
-                .get("webhook_posts_total:" + (taken ? "taken" : "failed"))
+                .get("webhook_posts_total:" + (failure == null ? "taken" : "failed"))
                 .increment();
-        if (taken) {
+        if (failure == null) {
+            if (wasFailing) {
+                LOG.info("webhook {} works again", hook.name());
+            }
             receiver.taken = lastEvent;
             receiver.postAtNs = 0;
             receiver.retryNs = FIRST_RETRY_NS;
             poll();
-        } else {
-            receiver.postAtNs = env.nowNs() + receiver.retryNs;
-            receiver.retryNs = Math.min(2 * receiver.retryNs, LONGEST_RETRY_NS);
+            return;
         }
+        if (failure.gone()) {
+            LOG.warn("webhook {} answered 410, and is disabled until it is set again", hook.name());
+            outbox.onGone(hook);
+        } else if (!wasFailing) {
+            LOG.warn("webhook {} fails, and will be tried until it works: {}", hook.name(), failure.reason());
+        }
+        receiver.postAtNs = env.nowNs() + Math.max(receiver.retryNs, failure.waitNs());
+        receiver.retryNs = Math.min(2 * receiver.retryNs, LONGEST_RETRY_NS);
     }
 }

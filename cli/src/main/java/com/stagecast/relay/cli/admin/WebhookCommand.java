@@ -14,7 +14,7 @@ public final class WebhookCommand {
         api.print(api.call(new Read.ListWebhooks()).webhooks());
     }
 
-    @Command(description = "Add a webhook, or change its URL.")
+    @Command(description = "Add a webhook, change its URL, or enable it again.")
     void set(@Mixin Api api, @Parameters(paramLabel = "NAME") String name, @Parameters(paramLabel = "URL") String url)
             throws IOException {
         api.run(new Write.PutWebhook(name, url));

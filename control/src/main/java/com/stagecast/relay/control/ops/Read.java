@@ -113,7 +113,7 @@ public sealed interface Read<A> extends Request<A> {
     record Webhooks(List<Webhook> webhooks) {}
 
     /** {@code delivered} is the id of the last event that the receiver is known to have taken. */
-    record Webhook(String name, String url, String secret, long delivered) {
+    record Webhook(String name, String url, String secret, long delivered, boolean disabled) {
         public static final String SECRET_PREFIX = "whsec_";
     }
 }

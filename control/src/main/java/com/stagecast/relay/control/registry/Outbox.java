@@ -23,9 +23,13 @@ public final class Outbox {
         this.proposer = proposer;
     }
 
-    /** Those that this member sends to: all while it leads, and otherwise none. */
+    /** Those that this member sends to: all that are enabled while it leads, and otherwise none. */
     public List<Read.Webhook> webhooks() {
-        return log.isLeader() ? reads.webhooks().webhooks() : List.of();
+        return log.isLeader()
+                ? reads.webhooks().webhooks().stream()
+                        .filter(hook -> !hook.disabled())
+                        .toList()
+                : List.of();
     }
 
     /** All that a post must be signed with, so that its receiver can change secrets at any time between two cluster keys. */
@@ -40,6 +44,11 @@ public final class Outbox {
     public Read.EventPage nextPage(String webhook) {
         Webhooks.Hook hook = state.webhooks().named(webhook);
         return state.events().after("", hook.delivered(), hook.pageEvents());
+    }
+
+    /** If this is lost with the leader, the next one is told the same by the receiver. */
+    public void onGone(Read.Webhook hook) {
+        proposer.propose(new Command.DisableWebhook(hook.name(), hook.url()));
     }
 
     /** If this is lost with the leader, the next one sends the events again. */

@@ -101,8 +101,8 @@ final class Reads {
 
     Read.Webhooks webhooks() {
         return new Read.Webhooks(state.webhooks().all().stream()
-                .map(hook ->
-                        new Read.Webhook(hook.name(), hook.url(), secrets(hook).getFirst(), hook.delivered()))
+                .map(hook -> new Read.Webhook(
+                        hook.name(), hook.url(), secrets(hook).getFirst(), hook.delivered(), hook.disabled()))
                 .toList());
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 class WebhookPostTest {
     /** A JVM reads its hosts file as it starts, so the post is made by another. */
     @Test
-    @KnownIssue("refused at the first address")
     void reachesAReceiverAtTheSecondAddressOfItsName(@TempDir Path folder) throws Exception {
         Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.2 backend.test\n127.0.0.1 backend.test\n");
         HttpServer receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -58,7 +56,7 @@ class WebhookPostTest {
             Event event = new Event(1, Event.Type.ROOM_CREATED, 0, "final", 1, "", 0);
             WebhookPost post = new WebhookPost(args[0], List.of(), new Read.EventPage(List.of(event), 1, false), 0);
             try {
-                System.out.println("answered " + post.send());
+                System.out.println("answered " + post.send().status());
             } catch (ConnectException refused) {
                 System.out.println("refused at the first address");
             }

@@ -97,6 +97,9 @@ public sealed interface Command {
     /** A webhook's receiver has taken the events up to this one, and its next post holds so many. */
     record TurnPage(String webhook, long event, int nextEvents) implements Command {}
 
+    /** The receiver at this URL has answered that it is gone. */
+    record DisableWebhook(String webhook, String url) implements Command {}
+
     /** A speaker has connected, or is lost. */
     record Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) implements Command {}
 
@@ -187,6 +190,8 @@ public sealed interface Command {
             case Reinstate(RemovedParticipant removed) -> Entry.write(out.u8(40), removed);
             case CarryOver(String room, RemovedParticipant removed) ->
                 Entry.write(out.u8(41).text(room), removed);
+            case DisableWebhook(String webhook, String url) ->
+                out.u8(61).text(webhook).text(url);
             case TurnPage(String webhook, long event, int nextEvents) ->
                 out.u8(60).text(webhook).varint(event).varint(nextEvents);
             case KeepVoters(List<String> bridges) -> out.u8(43).list(bridges, Writer::text);
@@ -239,6 +244,7 @@ public sealed interface Command {
             case 49 -> new FenceIfLost(in.varint(), in.text(), in.list(Reader::count));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
+            case 61 -> new DisableWebhook(in.text(), in.text());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
             case 72 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), in.varint());
             case 73 -> new File(in.choice(Lane.values()), FiledBookmark.read(in));

@@ -76,6 +76,7 @@ final class CommandRules {
             case Command.NoteRemoved(List<String> cells) -> state.cluster.noteRemoved(cells);
             case Command.CompareHolder(int slot, String broker) -> state.slots.compareHolder(slot, broker);
             case Command.FenceIfLost(long id, String room, List<Integer> on) -> state.rooms.fenceIfLost(id, room, on);
+            case Command.DisableWebhook(String webhook, String url) -> state.webhooks.disable(webhook, url);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 state.webhooks.delivered(webhook, event, nextEvents);
         }

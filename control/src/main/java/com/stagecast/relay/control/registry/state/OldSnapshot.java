@@ -70,7 +70,7 @@ final class OldSnapshot {
             int events = pageEvents.getOrDefault(new Reader(webhook).text(), 1);
             rows.add(
                     SnapshotFormat.WEBHOOKS,
-                    new Writer().raw(webhook).varint(events).toBytes());
+                    new Writer().raw(webhook).varint(events).bool(false).toBytes());
         }
     }
 

@@ -18,10 +18,11 @@ public final class Webhooks {
      * Its secret derives from {@code salt} and a key of the registry, so the log and its backups hold no secret.
      *
      * @param pageEvents how many events its next post holds: those that waited when the last was taken, or else the first to come
+     * @param disabled whether its receiver has answered that it is gone. It keeps its place in the events
      */
-    public record Hook(String name, String url, long salt, long delivered, int pageEvents) {
+    public record Hook(String name, String url, long salt, long delivered, int pageEvents, boolean disabled) {
         private Hook at(long newDelivered, int newPageEvents) {
-            return new Hook(name, url, salt, newDelivered, newPageEvents);
+            return new Hook(name, url, salt, newDelivered, newPageEvents, disabled);
         }
     }
 
@@ -40,8 +41,8 @@ public final class Webhooks {
         }
         byName.merge(
                 name,
-                new Hook(name, url, salt, lastEvent, 1),
-                (old, _) -> new Hook(name, url, old.salt, old.delivered, old.pageEvents));
+                new Hook(name, url, salt, lastEvent, 1, false),
+                (old, _) -> new Hook(name, url, old.salt, old.delivered, old.pageEvents, false));
     }
 
     void remove(String name) {
@@ -54,6 +55,13 @@ public final class Webhooks {
         byName.computeIfPresent(name, (_, old) -> event > old.delivered ? old.at(event, nextEvents) : old);
     }
 
+    void disable(String name, String url) {
+        byName.computeIfPresent(
+                name,
+                (_, old) ->
+                        old.url.equals(url) ? new Hook(name, url, old.salt, old.delivered, old.pageEvents, true) : old);
+    }
+
     Table<?> table() {
         return new Table<Hook>(
                 this::all,
@@ -61,8 +69,9 @@ public final class Webhooks {
                         .text(hook.url)
                         .u64(hook.salt)
                         .varint(hook.delivered)
-                        .varint(hook.pageEvents),
-                in -> new Hook(in.text(), in.text(), in.u64(), in.varint(), in.count()),
+                        .varint(hook.pageEvents)
+                        .bool(hook.disabled),
+                in -> new Hook(in.text(), in.text(), in.u64(), in.varint(), in.count(), in.bool()),
                 stored -> {
                     byName.clear();
                     stored.forEach(hook -> byName.put(hook.name, hook));
