@@ -97,13 +97,14 @@ public final class SessionRequests {
         }
         Kind kind = in.choice(Kind.values());
         long id = in.u64();
+        Inquiry inquiry = open.get(id);
         if (kind != Kind.ANSWER) {
             serve(
                     kind,
                     in.text(),
                     answer -> from.send(
                             message(Kind.ANSWER, id).choice(answer.outcome()).text(answer.iceFragment())));
-        } else if (open.get(id) instanceof Inquiry inquiry) {
+        } else if (inquiry != null) {
             inquiry.onAnswer(from.node(), new Answer(in.choice(Outcome.values()), in.text()));
         }
     }
@@ -168,7 +169,8 @@ public final class SessionRequests {
                 return;
             }
             for (String server : awaited) {
-                if (mesh.link(server, Role.VOICE) instanceof Link link) {
+                Link link = mesh.link(server, Role.VOICE);
+                if (link != null) {
                     link.send(message(kind, id).text(name));
                 }
             }
