@@ -20,6 +20,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,6 +113,7 @@ class InjectorTest implements Audience {
     }
 
     @Test
+    @Slow
     void aFloodingCellSpendsItsAllowanceAtTheBrokers() {
         inject(Kind.FLOOD, Target.CELL, Pick.RANDOM);
         run(2 * SECOND);
@@ -121,6 +123,7 @@ class InjectorTest implements Audience {
     }
 
     @Test
+    @Slow
     void aFloodingCellsForgeriesArriveAndAreRefused() {
         inject(Kind.FLOOD, Target.CELL, Pick.RANDOM);
         run(5 * SECOND);
@@ -163,6 +166,7 @@ class InjectorTest implements Audience {
 
     @ParameterizedTest
     @EnumSource(value = Kind.class, mode = EnumSource.Mode.EXCLUDE, names = "DESTROY")
+    @Slow
     void everyFaultIsUndone(Kind kind) {
         Injection injection =
                 rig.inject(new Fault(kind, Target.MACHINE, Pick.MOST_ROLES, "", 0.5, SECOND / 3, 0.5, SECOND), this);

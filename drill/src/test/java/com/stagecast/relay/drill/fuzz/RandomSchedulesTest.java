@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -21,12 +22,14 @@ class RandomSchedulesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void everyPromiseHoldsWithinItsAssumptions(long seed) {
         assertHeld(SeedRun.run(scenario(seed, false)));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void nothingWrongIsPlayedOrLostWhenFaultsPileUp(long seed) {
         assertHeld(SeedRun.run(scenario(seed, true)));
     }
@@ -53,6 +56,7 @@ class RandomSchedulesTest {
     }
 
     @Test
+    @Slow
     void aSeedReplaysExactly() {
         assertThat(SeedRun.run(scenario(99, true))).isEqualTo(SeedRun.run(scenario(99, true)));
     }

@@ -14,6 +14,7 @@ import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,7 @@ class PlayerTest {
     }
 
     @Test
+    @Slow
     void givesTheSilenceAtAHandOffWhoseHolderStopsOrTalksOn() {
         String turns = SMALL + "speakers = 2\nturn_s = 3\n";
         assertThat(play(turns).value(Key.HANDOFF_GAP_MS)).isBetween(400.0, 520.0);

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.Slow;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class SoundCheckTest {
     @Test
+    @Slow
     void leavesNoSeatTakenAndAddsNothingToTheShowsFigures() {
         Scenario scenario = Scenario.parse("""
                 name = "full house"

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -104,6 +105,7 @@ class LinkedDeviceTest implements Device.Watcher {
 
     @ParameterizedTest
     @ValueSource(ints = {5, 20})
+    @Slow
     void aBurstInTimeLastsAsLongHoweverMuchIsSent(int everyMs) {
         connect(new LinkModel(0, 0, 0.1, 5, true, 0, 0, 0, 0));
         int count = 200_000 / everyMs;
@@ -115,6 +117,7 @@ class LinkedDeviceTest implements Device.Watcher {
     }
 
     @Test
+    @Slow
     void aBurstInPacketsIsOnRecordForAsLongAsDatagramsWereLost() {
         connect(new LinkModel(0, 0, 0.1, 5, false, 0, 0, 0, 0));
         stream(5000, 60 * MS);

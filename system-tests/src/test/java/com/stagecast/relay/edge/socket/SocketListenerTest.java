@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ class SocketListenerTest {
     }
 
     @Test
+    @Slow
     void oneThatStallsIsStillGivenEachReceipt() {
         Inbox inbox = new Inbox();
         Line line = sockets.listen(server, token("fan"), inbox);

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ class SocketReplacementTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
+    @Slow
     void onlyASocketThatAnswersTakesTheSeatFromAnother(int secondServer) {
         cluster.ok(new Write.CreateRoom(ROOM));
         cluster.world().runFor(SECOND);

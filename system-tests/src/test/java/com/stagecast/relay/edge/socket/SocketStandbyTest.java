@@ -16,6 +16,7 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -39,6 +40,7 @@ class SocketStandbyTest {
     }
 
     @Test
+    @Slow
     void aStandbyOutlivesItsFirstTicketOnlyIfItIsShownItsOwnNewerOnes() {
         Fan faithful = new Fan(0, 0);
         run(1000);
@@ -68,6 +70,7 @@ class SocketStandbyTest {
     }
 
     @Test
+    @Slow
     void aServerOverItsSeatsYieldsListenersToOneThatIsBackAndNoneMissesAFrame() {
         talk();
         List<Fan> fans =

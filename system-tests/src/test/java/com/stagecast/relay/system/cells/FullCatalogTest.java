@@ -20,6 +20,7 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,7 @@ class FullCatalogTest {
 
     @ParameterizedTest
     @EnumSource(names = {"REGISTRY", "BROKER", "DIRECTORY", "BRIDGE", "VOICE"})
+    @Slow
     void aBurstOfRoomsStopsAtWhatTheSmallestNodeCanHold(Role role) {
         SimNode small = cluster.nodes(role).getLast();
         restart(small, 0);
@@ -85,6 +87,7 @@ class FullCatalogTest {
     }
 
     @Test
+    @Slow
     void oneCellsWordStopsNoRoomButThatOfTwoDoes() {
         cluster = SimCluster.start(Scale.of(3, 2, 100), 1);
         for (Role role : List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY)) {
@@ -98,6 +101,7 @@ class FullCatalogTest {
     }
 
     @Test
+    @Slow
     void oneRoomsAdminLeavesRemovalsForTheOthers() {
         restart(cluster.nodes(Role.VOICE).getLast(), 0);
         cluster.ok(new Write.CreateRoom("mine"));

@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -74,6 +75,7 @@ class GrowthTest {
     }
 
     @Test
+    @Slow
     void asksNoMoreOfTheRegistryBrokersAndRoomServersOfFiftyCellsForTenTimesTheListeners() {
         Show show = new Show(Scale.of(50, 2, 1000), 1);
         Map<Address, Role> roles = new HashMap<>();

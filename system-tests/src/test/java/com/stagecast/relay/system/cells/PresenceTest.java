@@ -16,6 +16,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -185,6 +186,7 @@ class PresenceTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void listsAndRostersStayTrueUnderRandomFaults(long seed) {
         show = new Show(Scale.of(3, 3, 100), seed);
         SplittableRandom random = new SplittableRandom(seed);

@@ -11,6 +11,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
@@ -45,6 +46,7 @@ class HandoffSilenceTest {
 
     @ParameterizedTest
     @EnumSource
+    @Slow
     void staysUnder200MsWheneverABrokerIsLost(Loss loss) {
         LongSummaryStatistics near = new LongSummaryStatistics();
         LongSummaryStatistics far = new LongSummaryStatistics();
@@ -112,6 +114,7 @@ class HandoffSilenceTest {
      * talk on past the deadline. A simulated election takes up to 0.9 s, which is longer than a real one.
      */
     @Test
+    @Slow
     void lastsOnlyFromTheDeadlineToTheElectionWhenTheLeaderIsLostWithABroker() {
         for (long atNs = 0; atNs < 20 * MS; atNs += MS) {
             Stage stage = new Stage(3, atNs);

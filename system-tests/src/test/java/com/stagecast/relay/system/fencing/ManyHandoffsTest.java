@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ class ManyHandoffsTest {
     private static final int ROOMS = 10_000;
 
     @Test
+    @Slow
     void handsOffAThousandTimesASecondAmongTenThousandRooms() {
         SimCluster cluster = SimCluster.start(Scale.of(4, 2, 100), 1);
         for (int room = 0; room < ROOMS; room++) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,7 @@ class RandomPartitionTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
+    @Slow
     void playsNoFencedFrameAndRecovers(long seed) {
         int cells = 2 + (int) (seed % 3);
         Stage stage = new Stage(cells, seed);

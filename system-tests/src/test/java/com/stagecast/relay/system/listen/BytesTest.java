@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,7 @@ class BytesTest {
         "1, 140, 0.02, 3, 1.9",
         "1, 280, 0.02, 2, 1.9"
     })
+    @Slow
     void aFarLinkThatLosesInBurstsPlays99PercentForTheCopiesThatItsLossNeeds(
             int bundle, int rttMs, double loss, int burstPackets, double mostTimesClean) {
         show.fixBundle(bundle);

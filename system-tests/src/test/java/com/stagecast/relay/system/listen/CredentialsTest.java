@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ class CredentialsTest {
     }
 
     @Test
+    @Slow
     void aReceiptResumesSomebodyWhoWasJustInterruptedAndNobodyLater() {
         Show show = new Show(1, 2, 2);
         String token = token(show, "ann", 0, 0);
@@ -63,6 +65,7 @@ class CredentialsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    @Slow
     void aTicketThatLapsedInATunnelLeavesItToTheToken(boolean tokenLasts) {
         Show show = new Show(1, 2, 3);
         Phone phone = join(show, token(show, "ann", 0, tokenLasts ? 60 * MINUTE_MS : 0));
@@ -99,6 +102,7 @@ class CredentialsTest {
     }
 
     @Test
+    @Slow
     void aShowOutlastsItsTokensKeyThroughBothBrokersAndACell() {
         Show show = new Show(3, 2, 5);
         List<Phone> crowd = show.seat(5, 20);
@@ -143,6 +147,7 @@ class CredentialsTest {
     }
 
     @Test
+    @Slow
     void afterAnHourWithNoControlNodeExpiredTokensStillFailOverAndResume() {
         Show show = new Show(1, 4, 6);
         List<Phone> crowd = crowdWithExpiringTokens(show, 8);
@@ -175,6 +180,7 @@ class CredentialsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {-60 * MINUTE_MS, 60 * MINUTE_MS})
+    @Slow
     void oneServersWrongClockCostsNobodyTheirStandby(long stepMs) {
         Show show = new Show(1, 3, 7);
         List<Phone> crowd = crowdWithExpiringTokens(show, 12);

@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -31,12 +32,14 @@ class FailoverScenariosTest {
                 "frozen-applications",
                 "cpu-overload"
             })
+    @Slow
     void aCaseMeetsItsLimits(String name) throws IOException {
         assertPasses(read(name));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"no-fault", "lossy-server"})
+    @Slow
     void phonesMeetTheirLimitsUnderBothKindsOfBurst(String name) throws IOException {
         for (Bursts bursts : Bursts.values()) {
             assertPasses(read(name).withBursts(bursts));
@@ -55,6 +58,7 @@ class FailoverScenariosTest {
                 3, 222, 399, 431, 947, 1444, 2049, 2721, 3011, 3145, 3290, 3476, 5029, 5481, 9563, 10013, 20173, 20446,
                 21866, 21877, 25695, 31817
             })
+    @Slow
     void aRandomScheduleMeetsItsLimits(int seed) {
         assertPasses(Scenario.parse(RandomLosses.toToml(seed)));
     }

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.Bottleneck;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,7 @@ class JamTest {
 
     @ParameterizedTest
     @ValueSource(ints = {20, 90, 200})
+    @Slow
     void theLargestBundlesLeaveTimeToFailOver(int rttMs) {
         show.fixBundle(6);
         fill();

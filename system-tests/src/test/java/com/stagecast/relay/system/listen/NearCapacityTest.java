@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,7 @@ class NearCapacityTest {
     private static final long COST_NS = Timing.SECOND * 3 / 50 / LISTENERS_EACH * 3 / 4;
 
     @Test
+    @Slow
     void aLostServerCostsUnder200MsAndNoFrame() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
         fill(show, 6);
@@ -84,6 +86,7 @@ class NearCapacityTest {
 
     /** They need four frames before the loss. If their own listeners asked for cover too, no bundle would be enough. */
     @Test
+    @Slow
     void serversThatAreAlreadyShortOfCpuTakeALostOnesListenersWithoutTopplingEachOther() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 3);
         fill(show, 6).forEach(core -> core.audioCostNs = COST_NS * 157 / 100);
@@ -97,6 +100,7 @@ class NearCapacityTest {
     }
 
     @Test
+    @Slow
     void aServerThatIsLostWhileItCoversForAnotherCostsFarListenersUnder500Ms() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH + 20), 2);
         for (int n = 0; n < 120; n++) {
@@ -117,6 +121,7 @@ class NearCapacityTest {
     /** Frames may be lost, since that standby is past its capacity. But it must not turn anybody away. */
     @ParameterizedTest
     @ValueSource(ints = {8, 9})
+    @Slow
     void aStandbyThatIsOutOfCpuStillCoversForALostServer(int seed) {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), seed);
         List<Core> cores = new ArrayList<>(fill(show, 6));
@@ -134,6 +139,7 @@ class NearCapacityTest {
     /** It wakes to a full socket, and sends old frames for some time before it has new ones. */
     @ParameterizedTest
     @ValueSource(ints = {100, 125})
+    @Slow
     void aPausedServerCostsUnder200MsAndNoFrame(int percentOfTheLoad) {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 4);
         List<Core> cores = fill(show, 6);
@@ -187,6 +193,7 @@ class NearCapacityTest {
 
     /** It sends its newest frames as it wakes, but then has a socket full of requests to read. */
     @Test
+    @Slow
     void aServerThatStillLagsAfterAPauseCostsUnder200MsAndNoFrame() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 4);
         fill(show, 6);
@@ -252,6 +259,7 @@ class NearCapacityTest {
     }
 
     @Test
+    @Slow
     void aServerThatStillPacksFiveFramesButHasTimeAgainIsNotWaitedFor() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
         fill(show, 6);
@@ -272,6 +280,7 @@ class NearCapacityTest {
     }
 
     @Test
+    @Slow
     void aServerThatIsLostJustAfterAHiccupIsNotWaitedFor() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
         fill(show, 6);

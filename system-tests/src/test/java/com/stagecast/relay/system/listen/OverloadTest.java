@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ class OverloadTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
+    @Slow
     void busyClustersRecoverFromAShortageOfCpu(int cells) {
         Show show = new Show(Scale.of(cells, 2, LISTENERS_EACH), 2);
         List<Core> cores = fill(show, 2 * cells);
@@ -45,6 +47,7 @@ class OverloadTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0.9, 0.6})
+    @Slow
     void aNetworkThatIsTooSmallIsSpentOnAudio(double shareOfNeed) {
         Show show = behindABottleneck(shareOfNeed);
 
@@ -58,6 +61,7 @@ class OverloadTest {
     }
 
     @Test
+    @Slow
     void serversAskedForAThirdMoreThanTheyCanSendPackMoreAndStayHeard() {
         Show show = new Show(Scale.of(2, 2, LISTENERS_EACH), 4);
         List<Core> cores = fill(show, 4);

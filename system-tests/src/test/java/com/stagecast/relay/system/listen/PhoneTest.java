@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Playout;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PhoneTest {
     @ParameterizedTest
     @CsvSource({"20, 0", "90, 0", "140, 0", "200, 0", "60, 0.9"})
+    @Slow
     void plays99PercentThrough5PercentLossInBursts(int rttMs, double load) {
         Show show = new Show(1, 2, rttMs);
         show.cluster.nodes(Role.VOICE).forEach(server -> server.process().setLoad(load));

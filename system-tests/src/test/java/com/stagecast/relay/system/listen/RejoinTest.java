@@ -12,6 +12,7 @@ import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ class RejoinTest {
     private static final long DATAGRAM_NS = 60_000;
 
     @Test
+    @Slow
     void serversDoNotTakeTheCostOfARushForLackOfRoom() {
         Show show = new Show(Scale.of(1, 3, 1000), 1);
         List<Phone> before = show.seat(LISTENERS, 20);
@@ -112,6 +114,7 @@ class RejoinTest {
     }
 
     @Test
+    @Slow
     void anEmptyServerDrawsNoMoreOfACrowdThanTheOthers() {
         Show show = new Show(Scale.of(1, 3, 3000), 1);
         SimNode empty = show.nodes(Role.VOICE, 0).getFirst();

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ class SpreadingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 5})
+    @Slow
     void wavesAreEvenAgainWithinOneBundleOfAPause(int frames) {
         Show show = showOf(1, frames, 10 * WAVE);
         SimProcess server = show.serverOf(show.phones.getFirst()).process();
@@ -42,6 +44,7 @@ class SpreadingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
+    @Slow
     void wavesThatAStallHasBunchedSoonComeApart(int frames) {
         Show show = showOf(1, frames, 15 * WAVE);
         Core core = new Core(show, show.serverOf(show.phones.getFirst()), 16 * Timing.MS * frames / (15 * WAVE));
@@ -129,6 +132,7 @@ class SpreadingTest {
     }
 
     @Test
+    @Slow
     void fullServersThatDoNotBundleAlsoReplaceStandbysAtAPace() {
         Show show = showOf(3, 1, 900);
         show.nodes(Role.VOICE, 0).forEach(server -> server.process().setLoad(0.9));
@@ -140,6 +144,7 @@ class SpreadingTest {
     }
 
     @Test
+    @Slow
     void aServerThatLagsSendsLongerBetweenLooksAtItsSocket() {
         int listeners = 30 * WAVE;
         Show show = showOf(1, 1, listeners);

@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ class BusyBrokerTest {
     private final int[] heardInSmallRooms = new int[SMALL_ROOMS];
 
     @Test
+    @Slow
     void smallRoomsGiveWayToALargeOneAndComeBack() {
         for (int i = 0; i < 30; i++) {
             stage.listen("fan" + i, Stage.ROOM, _ -> {});
@@ -114,6 +116,7 @@ class BusyBrokerTest {
     }
 
     @Test
+    @Slow
     void aRestartedBrokerIsNotReadyWhileItTurnsSpeakersAway() {
         List<Stage.Caster> guests = seatGuests(600);
         Node node = stage.broker(Lane.A);

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ class LanesTest {
         "BRIDGE,lossy",
         "BRIDGE,slow"
     })
+    @Slow
     void losesNoFrameAndLeavesNoGapWhenEachLaneFailsInTurn(Role role, String fault) {
         stage.run(SECOND);
         for (Lane lane : Lane.values()) {

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ class SpeakerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4, 8})
+    @Slow
     void repairsBurstsOfLossThatHitBothLanesOfTheUplink(int burstDatagrams) {
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         stage.delayNs =

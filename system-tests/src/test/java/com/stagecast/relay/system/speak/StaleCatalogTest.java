@@ -21,6 +21,7 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -99,6 +100,7 @@ class StaleCatalogTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Slow
     void aCutThatHealsWhileJoinsWaitSeatsNobodyInTheOldRoom(boolean bridgesToo) {
         Set<Address> cutOff = addresses(node -> node.cell().equals(MUTE_CELL) && (bridgesToo || node.has(Role.VOICE)));
         Set<Address> sources = addresses(node -> bridgesToo ? node.cell().isEmpty() : node.has(Role.BRIDGE));

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -50,6 +51,7 @@ class RandomSourcesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void theHolderIsHeard(long seed) throws Exception {
         studio = new Studio(seed);
         random = new Random(seed);
