@@ -17,6 +17,7 @@
     <module>control</module>
     <module>raft</module>
     <module>host</module>
+    <module>web</module>
     <module>api</module>
     <module>edge</module>
     <module>server</module>
@@ -101,6 +102,12 @@
         <groupId>com.stagecast</groupId>
         <artifactId>relay-host</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-web</artifactId>
+        <version>${project.version}</version>
+        <scope>runtime</scope>
       </dependency>
       <dependency>
         <groupId>com.stagecast</groupId>

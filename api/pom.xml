@@ -33,6 +33,12 @@
     </dependency>
     <dependency>
       <groupId>com.stagecast</groupId>
+      <artifactId>relay-web</artifactId>
+      <!-- A backend that uses only the client serves no console. -->
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
       <artifactId>relay-test-support</artifactId>
     </dependency>
   </dependencies>

@@ -46,6 +46,10 @@
     </dependency>
     <dependency>
       <groupId>com.stagecast</groupId>
+      <artifactId>relay-web</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
       <artifactId>relay-test-support</artifactId>
     </dependency>
   </dependencies>

@@ -14,14 +14,14 @@ final class Console {
     private Console() {}
 
     static Routes addTo(Routes routes) throws IOException {
-        serve(routes, "/", "index.html", "text/html");
-        serve(routes, "/console.css", "console.css", "text/css");
-        serve(routes, "/console.js", "console.js", "text/javascript");
+        serve(routes, "/", "/console/index.html", "text/html");
+        serve(routes, "/console.css", "/console/console.css", "text/css");
+        serve(routes, "/console.js", "/scripts/console.js", "text/javascript");
         return routes;
     }
 
     private static void serve(Routes routes, String path, String file, String type) throws IOException {
-        try (InputStream in = Objects.requireNonNull(Console.class.getResourceAsStream("/console/" + file), file)) {
+        try (InputStream in = Objects.requireNonNull(Console.class.getResourceAsStream(file), file)) {
             Response response = Response.of(200, type + "; charset=utf-8", in.readAllBytes())
                     .withHeader("Content-Security-Policy", POLICY)
                     .withHeader("Cache-Control", "no-cache");

@@ -15,13 +15,13 @@ public final class RoomPage {
     private RoomPage() {}
 
     public static void addTo(Routes routes) {
-        serve(routes, "/", "index.html", "text/html");
-        serve(routes, "/room.css", "room.css", "text/css");
-        serve(routes, "/room.js", "room.js", "text/javascript");
+        serve(routes, "/", "/page/index.html", "text/html");
+        serve(routes, "/room.css", "/page/room.css", "text/css");
+        serve(routes, "/room.js", "/scripts/room.js", "text/javascript");
     }
 
     private static void serve(Routes routes, String path, String file, String type) {
-        try (InputStream in = Objects.requireNonNull(RoomPage.class.getResourceAsStream("/page/" + file), file)) {
+        try (InputStream in = Objects.requireNonNull(RoomPage.class.getResourceAsStream(file), file)) {
             Response response = Response.of(200, type + "; charset=utf-8", in.readAllBytes())
                     .withHeader("Content-Security-Policy", POLICY)
                     .withHeader("Cache-Control", "no-cache");

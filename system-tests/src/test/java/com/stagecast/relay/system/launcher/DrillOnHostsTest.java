@@ -1,0 +1,96 @@
+package com.stagecast.relay.system.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.RealTime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/drills-on-hosts.md through the launcher, with two loopback addresses as the hosts. */
+@RealTime
+class DrillOnHostsTest {
+    /** Enough for all the nodes to start on two cores. */
+    private static final int START_IN_S = 60;
+
+    private static final String SCENARIO = """
+            name = "two-hosts"
+            scale = { run_s = 10, cells = 1, voice_servers_per_cell = 2, seats_per_server = 100 }
+            rooms = [{ id = "match", listeners = 20 }]
+            faults = [{ at_s = 5, for_s = 2, do = "pause", role = "bridge" }]
+            pass = { zero = ["out_of_order", "duplicates", "played_late"], gap_ms = 500 }
+            """;
+
+    private static final String HOSTS = """
+            first_port = %d
+            hosts = [{ name = "host{1..2}", address = "127.0.0.{1..2}", cores = 4, takes = ["core", "voice", "listeners"] }]
+            """;
+
+    @TempDir
+    Path folder;
+
+    private final List<Command> commands = new ArrayList<>();
+
+    private record Command(Process process, Path log) {
+        String output() throws Exception {
+            int status = process.waitFor();
+            String output = Files.readString(log);
+            assertThat(status).as(output).isZero();
+            return output;
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        commands.forEach(command -> command.process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void twoHostsPlayAPlanAndTheirMergedRecordsPass() throws Exception {
+        Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
+        Files.writeString(folder.resolve("hosts.toml"), HOSTS.formatted(FreePorts.forNodes(12)));
+        assertThat(stagecast(folder, "drill plan scenario.toml hosts.toml plan").output())
+                .contains("host1: ", "host2: ", "10 listeners");
+
+        long start = Instant.now().getEpochSecond() + START_IN_S;
+        for (Command host : List.of(startHost("host1", start), startHost("host2", start))) {
+            assertThat(host.output()).contains("has started its nodes");
+        }
+
+        String verdict = stagecast(folder, "drill merge plan host1/out host2/out --report report.json").output();
+        System.out.println(verdict + Files.readString(folder.resolve("report.json")).substring(0, 1500));
+        JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+        assertThat(report.findValue("listeners_peak").asInt()).as(verdict).isEqualTo(20);
+        assertThat(report.findValue("deliveries").asInt()).as(verdict).isGreaterThan(20 * 50 * 5);
+    }
+
+    /** A host gets only what the manual says that it needs. */
+    private Command startHost(String name, long start) throws IOException {
+        Path home = folder.resolve(name);
+        Files.createDirectories(home.resolve("plan/hosts"));
+        Files.copy(folder.resolve("plan/plan.json"), home.resolve("plan/plan.json"));
+        Files.move(folder.resolve("plan/hosts/" + name), home.resolve("plan/hosts/" + name));
+        return stagecast(home, "drill host plan %s --start %d --out out --work work".formatted(name, start));
+    }
+
+    private Command stagecast(Path in, String arguments) throws IOException {
+        Path log = folder.resolve(commands.size() + ".log");
+        ProcessBuilder builder = new ProcessBuilder(Path.of("../stagecast").toRealPath().toString())
+                .directory(in.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        builder.command().addAll(List.of(arguments.split(" ")));
+        builder.environment().put("STAGECAST_CACHE", "none");
+        commands.add(new Command(builder.start(), log));
+        return commands.getLast();
+    }
+}
