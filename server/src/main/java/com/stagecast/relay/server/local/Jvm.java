@@ -3,6 +3,10 @@ package com.stagecast.relay.server.local;
 import com.stagecast.relay.server.node.NodeMain;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,29 +22,11 @@ import java.util.stream.Stream;
  * @param prefix a command that runs the rest, such as {@code taskset -c 3}
  */
 public record Jvm(String kind, List<String> prefix, List<String> options, Class<?> main) {
-    private static final List<String> ALWAYS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+ExitOnOutOfMemoryError",
-            // The JVM's last words would go to standard output, which is no node's log.
-            "-XX:+DisplayVMOutputToStderr",
-            "-XX:-UsePerfData");
+    private static final List<String> ALWAYS = optionsIn("common.args");
 
     /** For a node under real load. The launcher gives {@code stagecast node} the same collector, headers and compiler. */
-    public static final Jvm LOADED = new Jvm(
-            "loaded",
-            List.of(),
-            List.of(
-                    "-XX:+UseZGC",
-                    "-XX:+UseCompactObjectHeaders",
-                    // Code that bets on branches never being taken is thrown away in the first stampede or failover.
-                    "-XX:PerMethodTrapLimit=0",
-                    "-XX:PerBytecodeTrapLimit=0",
-                    "-Xms256m",
-                    "-XX:SoftMaxHeapSize=256m",
-                    "-Xmx1g",
-                    "-XX:+AlwaysPreTouch"),
-            NodeMain.class);
+    public static final Jvm LOADED = new Jvm("loaded", List.of(), optionsIn("loaded.args"), NodeMain.class)
+ .with("-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=256m", "-Xmx1g", "-XX:+AlwaysPreTouch");
 
     /** For many nodes on a small machine: quick to start and lean, and enough for a few hundred listeners each. */
     public static final Jvm LIGHT = new Jvm(
@@ -59,6 +45,15 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
             NodeMain.class);
 
     private static final AtomicBoolean HAS_WAITED = new AtomicBoolean();
+
+    /** Reads an argument file that the launcher uses too. */
+    private static List<String> optionsIn(String file) {
+        try (InputStream in = Objects.requireNonNull(Jvm.class.getResourceAsStream("/jvm/" + file), file)) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     Jvm uncached() {
         return new Jvm("", prefix, options, main);
