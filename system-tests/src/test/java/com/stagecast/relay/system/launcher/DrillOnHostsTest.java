@@ -31,7 +31,6 @@ class DrillOnHostsTest {
             """;
 
     private static final String HOSTS = """
-            first_port = %d
             hosts = [{ name = "host{1..2}", address = "127.0.0.{1..2}", cores = 4, takes = ["core", "voice", "listeners"] }]
             """;
 
@@ -57,7 +56,7 @@ class DrillOnHostsTest {
     @Test
     void twoHostsPlayAPlanAndTheirMergedRecordsPass() throws Exception {
         Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
-        Files.writeString(folder.resolve("hosts.toml"), HOSTS.formatted(FreePorts.forNodes(12)));
+        Files.writeString(folder.resolve("hosts.toml"), HOSTS + "first_port = " + FreePorts.forNodes(12));
         assertThat(stagecast(folder, "drill plan scenario.toml hosts.toml plan").output())
                 .contains("host1: ", "host2: ", "10 listeners");
 
@@ -67,10 +66,9 @@ class DrillOnHostsTest {
         }
 
         String verdict = stagecast(folder, "drill merge plan host1/out host2/out --report report.json").output();
-        System.out.println(verdict + Files.readString(folder.resolve("report.json")).substring(0, 1500));
         JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
-        assertThat(report.findValue("listeners_peak").asInt()).as(verdict).isEqualTo(20);
-        assertThat(report.findValue("deliveries").asInt()).as(verdict).isGreaterThan(20 * 50 * 5);
+        assertThat(report.get("listeners_peak").asInt()).as(verdict).isEqualTo(20);
+        assertThat(report.get("deliveries").asInt()).as(verdict).isGreaterThan(20 * 50 * 5);
     }
 
     /** A host gets only what the manual says that it needs. */
