@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
@@ -26,7 +26,7 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
 
     /** For a node under real load. The launcher gives {@code stagecast node} the same collector, headers and compiler. */
     public static final Jvm LOADED = new Jvm("loaded", List.of(), optionsIn("loaded.args"), NodeMain.class)
- .with("-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=256m", "-Xmx1g", "-XX:+AlwaysPreTouch");
+            .with("-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=256m", "-Xmx1g", "-XX:+AlwaysPreTouch");
 
     /** For many nodes on a small machine: quick to start and lean, and enough for a few hundred listeners each. */
     public static final Jvm LIGHT = new Jvm(
@@ -49,7 +49,10 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
     /** Reads an argument file that the launcher uses too. */
     private static List<String> optionsIn(String file) {
         try (InputStream in = Objects.requireNonNull(Jvm.class.getResourceAsStream("/jvm/" + file), file)) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -65,8 +65,10 @@ class DrillOnHostsTest {
             assertThat(host.output()).contains("has started its nodes");
         }
 
-        String verdict = stagecast(folder, "drill merge plan host1/out host2/out --report report.json").output();
-        JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+        String verdict = stagecast(folder, "drill merge plan host1/out host2/out --report report.json")
+                .output();
+        JsonNode report =
+                new ObjectMapper().readTree(folder.resolve("report.json").toFile());
         assertThat(report.get("listeners_peak").asInt()).as(verdict).isEqualTo(20);
         assertThat(report.get("deliveries").asInt()).as(verdict).isGreaterThan(20 * 50 * 5);
     }
@@ -82,7 +84,8 @@ class DrillOnHostsTest {
 
     private Command stagecast(Path in, String arguments) throws IOException {
         Path log = folder.resolve(commands.size() + ".log");
-        ProcessBuilder builder = new ProcessBuilder(Path.of("../stagecast").toRealPath().toString())
+        ProcessBuilder builder = new ProcessBuilder(
+                        Path.of("../stagecast").toRealPath().toString())
                 .directory(in.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
