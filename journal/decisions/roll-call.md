@@ -86,4 +86,4 @@ Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen
 
 ## What is still missed
 
-[spare.md](spare.md) mends second losses and failed standbys. [The README](../../README.md#known-issues) has what is left.
+[spare.md](spare.md) mends second losses and failed standbys. [The README](../../docs/known-issues.md) has what is left.

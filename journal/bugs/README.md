@@ -1,0 +1,316 @@
+# Bugs
+
+Each note says how a bug showed, its cause, the fix, what the fix costs, and the test. [The known issues](../../docs/known-issues.md) are those that are open today.
+
+## The API and webhooks
+
+- [`ApiClient` dropped a base URL's path, and called a write refused that another member held](api/api-client-path-and-token.md)
+- [Reading a cluster of 10,000 nodes held a member for seconds](api/cluster-read-stalls-registry.md)
+- [Requests that are costly to parse held up audio, and kept newcomers out](api/costly-requests-stall-audio.md)
+- [The diagnosis gave causes that it could not know](api/diagnosis-guesses.md)
+- [A retry applied twice once its key was forgotten](api/forgotten-key-applies-twice.md)
+- [A 413 had no body, and a whole URL as a target got 404](api/http-refusals.md)
+- [A read could take over the promised 3 s](api/read-over-three-seconds.md)
+- [Many readers of a list made a healthy cell silent](api/readers-silence-a-cell.md)
+- [A refused write was applied when repeated under its key](api/refusal-forgotten.md)
+- [A repeated webhook post could hold more events, under a new id](api/repeated-post-changes.md)
+- [Drains went unanswered or were refused for empty rooms, and the overview missed small rooms](api/rooms-counted-one-by-one.md)
+- [Unfinished requests with no token filled a node's memory](api/unfinished-requests-fill-memory.md)
+- [One odd answer stopped a webhook for good](api/webhook-stops-for-good.md)
+- [A webhook is posted only to the first address of its name](api/webhook-tries-one-address.md)
+
+## Browsers and WebRTC
+
+- [A step of a browser's clock cost over a second of audio](browsers/browser-clock-step.md)
+- [A proxy's 429 ended browser listeners for good](browsers/browser-ends-on-proxy-429.md)
+- [A browser that lost UDP after connecting never turned to WebSocket](browsers/browser-no-fallback.md)
+- [A browser speaker stayed on a node that reached no broker](browsers/browser-speaker-never-moves.md)
+- [A browser speaker was handed a pass that was already old](browsers/browser-speakers-old-pass.md)
+- [A browser on WebSocket stayed, silent, in a cell without a feed](browsers/browser-stays-in-unfed-cell.md)
+- [A browser caster that loses UDP leaves its room silent for about 10 s](browsers/caster-without-udp-waits.md)
+- [A WebSocket listener behind a proxy had no standby](browsers/no-standby-behind-a-proxy.md)
+- [A browser speaker that had lost UDP was told that it was on air](browsers/on-air-without-udp.md)
+- [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](browsers/paced-reader-loses-seat.md)
+- [A removed WHEP player heard on from its standby](browsers/removed-player-hears-its-standby.md)
+- [A replaced WHEP player heard on after its participant's removal](browsers/removed-player-lingers.md)
+- [A stalled WebSocket was not told its end, or its receipt](browsers/stalled-socket-loses-its-end.md)
+- [A stock WHEP player outlived one lost server and no second](browsers/stock-player-outlives-one-loss.md)
+- [A stock WHEP player went silent after its standby had adopted it](browsers/stock-player-shut-out.md)
+- [Twelve takeovers in one silence can leave a stock player deaf](browsers/takeovers-in-a-silence.md)
+- [A neighbour without a feed kept browsers out of a healthy server](browsers/unfed-neighbour-locks-browsers-out.md)
+- [A WebRTC listener was left without a standby, sometimes unawares](browsers/webrtc-without-standby.md)
+- [After a takeover, a WHEP session could not be deleted](browsers/whep-delete-after-takeover.md)
+
+## The floor and fencing
+
+- [A bad cell kept moving the registry's lead](floor/bad-cell-moves-the-leader.md)
+- [A broker that answered the registry but reached no cell was never replaced](floor/broker-that-reaches-no-cell.md)
+- [Removing a cell while a bridge elsewhere was down froze every floor](floor/cell-removal-freezes-the-floor.md)
+- [A node that was behind took a name for the ended room](floor/ended-room-by-name.md)
+- [The end of a room succeeded while its holder stayed on air](floor/ended-room-plays-on.md)
+- [A hand-off among thousands of speakers stalled both brokers](floor/hand-off-told-to-every-speaker.md)
+- [A broker that came during a pending grant did not carry the holder](floor/late-broker-carries-no-holder.md)
+- [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](floor/leader-and-broker-lost-in-a-hand-off.md)
+- [In a cluster of one cell the vote never moved to the lane's other bridge](floor/lone-vote-never-moves.md)
+- [With two or three cells, one lying cell can get a fenced speaker played in another (open)](floor/lying-cell-among-three.md)
+- [In a cluster of one cell, losing one host froze the floor](floor/one-host-freezes-one-cell.md)
+- [A slot's planned move leaves its rooms on one lane for over 500 ms (open)](floor/planned-move-leaves-one-lane.md)
+- [The registry deposed both of a room's healthy brokers](floor/registry-deposes-both-lanes.md)
+- [A broker or bridge that restarted with the registry down left its lane silent](floor/restart-without-the-registry.md)
+- [A second grant beside a broker's fault silenced the room](floor/second-grant-leaves-silence.md)
+- [Hand-offs beside faults can still leave over 500 ms of silence (open)](floor/silence-in-random-hand-offs.md)
+- [A planned move took away a cell's or a room's only lane](floor/slot-move-takes-the-only-lane.md)
+- [A lease woke from a suspend as young as it had fallen asleep](floor/suspend-stops-the-clock.md)
+- [While a cell's directory was down, the only broker that fed it could be removed](floor/unfed-lane-passes-for-a-broker.md)
+
+## Joins, lists and presence
+
+- [A listener is listed for some seconds in a cell that it gave up joining (open)](joins/called-off-move-is-listed.md)
+- [A wrong clock put two joins in the wrong order](joins/clocks-order-joins-wrongly.md)
+- [The listeners of a host that was cut from its cell were missing, and no cell was named silent](joins/cut-off-host-taken-for-dead.md)
+- [Listeners of a server that was cut from its directory lost their assignments](joins/cut-off-server-loses-assignments.md)
+- [A directory's replaced leader went on answering lists](joins/deposed-directory-answers.md)
+- [After a flood, the simulated registry took a cell's directory for replaced](joins/flood-replaces-a-directory.md)
+- [A place in another cluster's events was not told `missed`](joins/foreign-place-not-missed.md)
+- [A removed listener plays one new frame as a cut ends](joins/frame-overtakes-a-removal.md)
+- [Listeners of a reopened room were seated in the ended one as a cut healed](joins/healing-cut-seats-in-ended-room.md)
+- [Doors kept sending newcomers to a directory whose disk hung](joins/hung-directory-takes-joins.md)
+- [A first frame took over a second in six cells](joins/late-server-delays-joins.md)
+- [Lists and counts lacked listeners who were moving between cells](joins/list-lacks-movers.md)
+- [A lost host kept its cell's directory from forgetting anybody](joins/lost-host-stops-sweeps.md)
+- [Some of a mass ban got 200 and heard on](joins/mass-removal-heard-on.md)
+- [A listener who changed servers through loss was off the list](joins/moving-listener-unlisted.md)
+- [A room that had got 201 was said not to exist](joins/new-room-said-not-to-exist.md)
+- [`init` put a small cell's assignments on one disk](joins/one-disk-holds-a-directory.md)
+- [One host with no token could block a node's joins](joins/one-host-blocks-joins.md)
+- [One ticket held a seat on every server, and a standby played to somebody who was not listed](joins/one-ticket-many-seats.md)
+- [The presence recipe dropped listeners who were still there](joins/presence-drops-listeners.md)
+- [Presence lost events without saying `missed`](joins/presence-never-says-missed.md)
+- [A few readers of one room's presence got other rooms' reads refused](joins/presence-takes-all-reads.md)
+- [A listener who had been let back in ended with REMOVED](joins/readmitted-listener-removed.md)
+- [The presence recipe could be read as waiting for a dead cell](joins/recipe-waits-for-a-dead-cell.md)
+- [A join that was refused or given up ended the participant's working session](joins/refused-join-ends-a-session.md)
+- [A refused join ended a phone that had been offline for over 70 s](joins/refused-join-ends-returning-phone.md)
+- [A removed listener heard again after its cell had been deaf](joins/removal-forgotten-while-deaf.md)
+- [A removal got 200 while a cell that could not be heard played on](joins/removed-listener-hears-on.md)
+- [After a called-off move, a listener ignored that it was replaced](joins/replaced-listener-fights-back.md)
+- [A cell that came back counted the listeners that it had when it died](joins/restarted-cell-counts-ghosts.md)
+- [A roster lacked a phone that came back after its owner had used another device](joins/roster-lacks-returning-phone.md)
+- [A rush was refused while seats were free (partly open)](joins/rush-refused-with-seats-free.md)
+- [With its URL's doors down, a short dropout stranded an SDK client](joins/sdk-stuck-on-dead-door.md)
+- [Voice servers and bridges did not hand a removal back after a restore](joins/servers-hand-no-removal-back.md)
+- [One participant heard in two cells, and was counted twice](joins/two-devices-in-two-cells.md)
+- [The SDK said that a room had ended when it was merely unknown](joins/unknown-room-said-to-have-ended.md)
+
+## Keys and tokens
+
+- [Clients went on trusting a revoked node](keys/clients-trust-a-revoked-node.md)
+- [A TLS key exported by `openssl pkcs12` stopped its node](keys/exported-key-stops-node.md)
+- [A step of `keys rotate-cluster` that failed was recorded](keys/failed-key-step-is-recorded.md)
+- [`keys issue` did not finish what an interrupted one had begun](keys/interrupted-keys-issue.md)
+- [`keys issue` without `cluster.history` brought a retired cluster key back](keys/issue-without-the-history.md)
+- [After a quick change of the cluster key, listeners who lost their server never came back](keys/key-change-strands-listeners.md)
+- [Key files were renamed with no sync of their folder](keys/key-files-not-synced.md)
+- [`keys issue` on a host overwrote its nodes' identities](keys/keys-issue-on-a-host.md)
+- [Anybody could read a node's metrics](keys/metrics-open-to-all.md)
+- [Replacing the authority broke TLS](keys/new-authority-breaks-tls.md)
+- [The eighth `keys rotate-token` wrote a key set that no node starts with](keys/ninth-token-key.md)
+- [An older `jwks.json` brought a retired token key back](keys/old-key-set-trusted-again.md)
+- [A mistyped `aud` on the cluster's own key locked the commands out](keys/refused-key-set-locks-commands-out.md)
+- [A removed node is trusted until it is revoked](keys/removed-node-still-trusted.md)
+- [`keys retire-tokens` dropped the backend's own key](keys/retire-tokens-drops-backends-key.md)
+- [Revocations that ran at the same time overwrote each other](keys/revocations-lost.md)
+- [The cluster's own token key lost its audience](keys/rotate-token-drops-audience.md)
+- [`keys issue` kept a TLS certificate for a node's old address](keys/stale-tls-certificate.md)
+- [A token's distant dates overflowed](keys/token-dates-overflow.md)
+- [A token for another service was accepted](keys/token-for-another-service.md)
+- [A WHEP redirect showed the token in its URL](keys/token-in-a-redirect.md)
+
+## Listening and failover
+
+- [In a lone cell with a dead bridge, a restore stops every floor (open)](listening/dead-bridge-after-a-moved-slot.md)
+- [A wait for audio that never ended was in no histogram](listening/endless-gap-uncounted.md)
+- [A lane with a true delay of 220 ms carries nothing (open)](listening/far-lane-carries-nothing.md)
+- [A few listeners' reports thinned everybody's audio](listening/few-listeners-thin-everybody.md)
+- [A standby left out frames that were still in time](listening/first-burst-not-made-up.md)
+- [A process that has stood still plays some frames late (narrowed)](listening/late-frames-after-a-pause.md)
+- [A late hello ended a listener's standby without a word](listening/late-hello-ends-the-standby.md)
+- [A phone on a train once heard nothing for 8 s (open)](listening/long-silence-of-a-phone.md)
+- [A lopsided link between regions had frames played late (narrowed)](listening/lopsided-link.md)
+- [Two browser tests failed now and then with a loss of -1](listening/loss-figure-below-zero.md)
+- [A lossy machine beside a paused server cost over 500 ms](listening/lossy-machine-and-paused-server.md)
+- [Loss between brokers and the registry reported connected speakers lost](listening/lossy-roll-call.md)
+- [A far phone that had not reached its standby lost over 500 ms](listening/old-hello-dates-a-standby.md)
+- [One wrong wall clock undid removals and cut drains short](listening/one-clock-dates-all.md)
+- [An overloaded broker dropped the largest room's audio with the small rooms'](listening/overloaded-broker-drops-the-final.md)
+- [A speaker's token with base64 padding got no answer, and leaked a socket](listening/padded-token-leaks-sockets.md)
+- [A pause of a listener's thread was taken for a sleep, and cost frames](listening/pause-taken-for-sleep.md)
+- [Every listener pinged a server that had only paused](listening/pings-after-a-pause.md)
+- [Closing two clients from each other's events hung the app](listening/sdk-close-deadlock.md)
+- [A full network behind a short queue gives gaps over 500 ms (open)](listening/shallow-queue.md)
+- [A server went on shedding for 12 s after a queue had gone](listening/sheds-after-the-queue-has-gone.md)
+- [A server that was short of CPU sometimes shed more than it had to](listening/sheds-too-much.md)
+- [One room's short frames thinned every room](listening/short-frames-thin-everybody.md)
+- [A slow `onFrame` was reported as a lost feed](listening/slow-event-looks-like-a-lost-feed.md)
+- [A listener on a link that was too slow was not told why it heard nothing](listening/slow-link-gives-no-cause.md)
+- [In a cell that was being left, listeners redialled a standby without a pause](listening/standby-redial-storm.md)
+
+## Operations
+
+- [`BrokerSlotVacant` stayed quiet when all brokers died](operations/all-brokers-dead-no-alert.md)
+- [A directory took assignments that its heap could not hold](operations/assignments-not-weighed.md)
+- [A member of the registry that was cut off removed a live room's only server](operations/blind-member-removes-live-nodes.md)
+- [A cell whose servers and bridges had all died kept its listeners and its speaker](operations/dead-server-stays-on-air.md)
+- [Players that cannot move used up a drain's asks](operations/drain-asks-the-same-players.md)
+- [A broker whose lane was edited looked well and carried nothing](operations/edited-lane-carries-nothing.md)
+- [A forced drain of 0.2.0 got 422 when it was retried after the upgrade](operations/forced-drain-after-upgrade.md)
+- [`init` put both of a cell's lanes on one host](operations/init-puts-both-lanes-on-one-host.md)
+- [Ctrl-C during `up` left a node that `down` could not stop](operations/interrupted-up-orphans-a-node.md)
+- [`remove-node` took the last member of a cell's directory](operations/last-directory-member-removed.md)
+- [`remove-node` took the only bridge of a cell that had a broker](operations/last-fed-bridge-removed.md)
+- [`listen --out -` behind a slow reader dropped its last 20 s](operations/listen-drops-its-tail.md)
+- [`listen --out -` left its player behind after a stall](operations/listen-leaves-its-player-behind.md)
+- [One room's admin could use up the cluster's removals and open calls](operations/one-room-uses-up-the-cluster.md)
+- [A bridge that sends to its broker, and gets nothing from it, counts as fed (open)](operations/one-way-cut-bridge-counts.md)
+- [The registry's probe made a broker forget that it was behind](operations/probe-hides-newer-catalog.md)
+- [A restarted broker was ready before it carried its lane](operations/ready-before-carrying.md)
+- [A refused `remove-cell` had removed half of the cell](operations/remove-cell-half-applied.md)
+- [`remove-node` took the last broker that worked](operations/remove-node-silences-all.md)
+- [A role's thread ended while its process lived](operations/role-dies-and-process-lives.md)
+- [A silent cell was taken to be empty](operations/silent-cell-taken-for-empty.md)
+- [A server that was cut from its directory was judged by its last heartbeat](operations/stale-heartbeat-believed.md)
+- [A member of a Raft group could never finish closing](operations/stop-hangs.md)
+- [An ordinary stop logged a bug](operations/stop-logs-a-bug.md)
+- [While a cell's directory was down, its last fed bridge could be removed](operations/unfed-bridge-counts.md)
+- [The unit allowed fewer descriptors than the node allows connections](operations/unit-has-too-few-descriptors.md)
+- [Two `up` at once left nodes that `down` could not find](operations/up-twice-orphans-nodes.md)
+
+## The room page and the console
+
+- ["Leave the floor" put somebody on air](pages/back-button-opens-microphone.md)
+- [One server out of its directory's reach blanked its whole cell in the console](pages/console-blind-to-a-cell.md)
+- [The console's dialogs could act on, or speak of, another room](pages/console-ends-the-wrong-room.md)
+- [Five wrong or missing statements in the console](pages/console-says-what-is-not-so.md)
+- [The room page said that no server could take a listener who was hearing](pages/page-denies-audio.md)
+- [The room page gave up a grant that then came through](pages/page-gives-up-a-grant.md)
+- [After an outage the room page went on air again unasked](pages/page-goes-live-after-outage.md)
+- [The room page showed a speaker whose tab had crashed, and Listen waited for a prompt](pages/page-hides-lost-speaker.md)
+- [The room page said "You are not on air" while the room heard the microphone](pages/page-hides-open-microphone.md)
+- [The room page stayed on air when the floor left and came back unseen](pages/page-misses-a-lost-floor.md)
+- [The room page could wait for ever with an open microphone](pages/page-waits-with-open-microphone.md)
+
+## Restores and recovery
+
+- [A restore took another cluster's backup](recovery/another-clusters-backup.md)
+- [A member that started on another cluster's disk stopped the registry, and overwrote a healthy log](recovery/another-clusters-disk.md)
+- [A backup of a registry that was put back from an image replaced the good one](recovery/backup-of-an-image.md)
+- [A backup of a registry that had lost its records replaced the good one](recovery/backup-of-nothing.md)
+- [A backup to a pipe replaced the pipe](recovery/backup-replaces-pipe.md)
+- [After `records restore --empty`, a cluster whose nodes started together never started](recovery/empty-restore-never-starts.md)
+- [After `records restore --empty`, room ids and grants were issued again](recovery/empty-restore-reuses-ids.md)
+- [One old disk forked a group that had been grown from one member](recovery/grown-group-forks.md)
+- [A restored member that came back late overwrote all that was acknowledged since](recovery/late-restore-overwrites.md)
+- [A restore of a group of one onto more members was withdrawn](recovery/lone-member-withdraws-restore.md)
+- [With two of three cells gone, each `remove-cell` said to remove the other first](recovery/most-cells-gone.md)
+- [Replacing a group's only member began a second, empty group](recovery/newcomer-founds-second-group.md)
+- [A removed cell's directory member came back with its disk, and led a second directory](recovery/old-directory-member-forks.md)
+- [A cell that was removed, and added again on new nodes, never got a directory](recovery/readded-cell-never-starts.md)
+- [A recovery rolled a running majority back](recovery/recover-beside-live-majority.md)
+- [A recovery of five members with two survivors never ended](recovery/recover-five-never-starts.md)
+- [A registry with 100,000 rooms never came back from a recovery](recovery/recovery-drowns-in-barriers.md)
+- [A restore or a recovery erased every event](recovery/recovery-erases-events.md)
+- [On two hosts, the recovery's runbook took every room off the air for good](recovery/recovery-keeps-dead-voters.md)
+- [Removed cells that the cluster file still listed stopped every floor after a restore or a recovery](recovery/removed-cells-freeze-floors.md)
+- [Cells that were removed after the backup stop every floor after a restore (open)](recovery/removed-cells-in-the-backup.md)
+- [A restore that opened an ended room again let its removed participants in](recovery/reopened-room-forgets-removals.md)
+- [A directory that had been replaced, and still ran, took joins and answered for its cell](recovery/replaced-directory-returns.md)
+- [A grown group's first member founded a second when its disk was replaced as it ran](recovery/replaced-disk-founds-again.md)
+- [A registry that had been restored on other hosts came back, and acknowledged writes](recovery/replaced-registry-returns.md)
+- [A restore that was run as root left a member that could not start](recovery/restore-as-root.md)
+- [After a restore, the barrier took the word of a broker that had lost its slot](recovery/restore-asks-the-wrong-broker.md)
+- [A restore brought back a drain that had been called off, and the voice server exited](recovery/restore-brings-back-a-drain.md)
+- [A restore gave votes back to cells that had been removed, and silenced every room](recovery/restore-brings-back-voters.md)
+- [After a restore from before a cell was added, two speakers had the floor](recovery/restore-forgets-newer-voters.md)
+- [A restore let removed participants back in, and took any one cell's word for others](recovery/restore-forgets-removals.md)
+- [A restore in the operator's own folder reported success](recovery/restore-in-the-operators-folder.md)
+- [After a founding on a fast clock, a restore gave event ids out twice](recovery/restore-reuses-event-ids.md)
+- [After a restore, voice servers whose bridges were newer than the backup stayed deaf](recovery/restore-strands-voice-servers.md)
+- [Running nodes never found a registry that was restored on other hosts](recovery/restored-registry-not-found.md)
+- [After a restore, a room that was made again under its name had two speakers](recovery/room-made-again-after-a-restore.md)
+- [A restored RTP registration ended the one that had replaced it](recovery/rtp-restore-overtakes-a-request.md)
+- [`set-members` with a silent newcomer stopped a healthy group](recovery/silent-newcomer-stops-group.md)
+- [`stop-waiting` on a disk that was put back from an image loses writes (open)](recovery/stop-waiting-on-an-image.md)
+- [A registry that had lost every disk began a new catalog beside running nodes](recovery/wiped-registry-seeds-afresh.md)
+- [Restoring the wrong backup, and then the right one, let removed participants back in](recovery/wrong-backup-drops-removals.md)
+
+## Speakers and encoders
+
+- [A broker told all its speakers of a slot's change in one turn](speakers/all-speakers-told-in-one-turn.md)
+- [The manual promised a backup for an application that is only silent](speakers/backup-and-a-silent-application.md)
+- [Losing one broker put the backup on air](speakers/broker-loss-swaps-source.md)
+- [DTMF was taken for Opus, and padding hid Opus](speakers/dtmf-heard-as-audio.md)
+- [After the brokers restarted in a break, an encoder that registered again was not heard](speakers/encoder-counts-below-the-marks.md)
+- [A frame of no duration threw on every voice server](speakers/frame-of-no-duration.md)
+- [The node's DTLS goodbye hung ffmpeg](speakers/goodbye-hangs-ffmpeg.md)
+- [New brokers numbered the holder below the listeners' marks](speakers/holder-numbered-too-low.md)
+- [A speaker whose frames were all too late kept its backup off the air](speakers/late-speaker-keeps-backup-out.md)
+- [One late speaker made a far cell take its brokers for dead](speakers/late-speaker-unfeeds-other-rooms.md)
+- [A caster whom everybody heard was reported lost](speakers/live-speaker-reported-lost.md)
+- [A speaker's long token did not fit in its hello](speakers/long-speaker-token.md)
+- [OBS could not end its WHIP session](speakers/obs-cannot-hang-up.md)
+- [A replaced speaker came back, took the air and ended its successor](speakers/old-speaker-ends-the-new.md)
+- [A speaker on WebSocket was told that it was on air while its uplink stalled](speakers/on-air-while-uplink-stalls.md)
+- [Two encoders with one SSRC took the air from each other (open)](speakers/one-ssrc-takes-turns.md)
+- [An encoder was taken for the slower twin of another](speakers/one-ssrc-two-encoders.md)
+- [A paused RTP twin put the backup on air, and played its old audio](speakers/paused-twin-airs-the-backup.md)
+- [Repeats of one RTP registration ended another](speakers/repeats-evict-the-backup.md)
+- [A backup RTP encoder displaced a healthy one](speakers/rtp-backup-displaces-the-caster.md)
+- [An RTP registration did not outlive its node](speakers/rtp-registration-lost-in-a-restart.md)
+- [A repeated RTP registration left its first `Location` dead](speakers/rtp-repeat-kills-location.md)
+- [A holder who sent nothing was reported on air](speakers/silent-holder-on-air.md)
+- [`speak --live` sent a backlog as fresh](speakers/speak-live-falls-behind.md)
+- [A speaker knew only the doors of its URL](speakers/speaker-learns-no-doors.md)
+- [A speaker stayed with deposed brokers](speakers/speaker-stays-with-deposed-brokers.md)
+- [Each takeover added the other source's sequence to the count](speakers/takeovers-overflow.md)
+- [A tunnelled speaker kept both lanes on one door](speakers/tunnels-share-a-door.md)
+- [One lost host took both lanes of a tunnelled speaker](speakers/tunnels-share-a-host.md)
+- [A restarted twin followed the backup](speakers/twin-follows-the-backup.md)
+- [An RTP twin that lost a packet before a pause played the next one again](speakers/twin-repeats-a-frame.md)
+- [An RTP twin that restarted while its encoder paused played packets twice](speakers/twin-restarted-in-a-pause.md)
+- [RTP twins that had waited for the floor played packets twice](speakers/waiting-twins-count-apart.md)
+- [A repeated DTLS flight stopped ffmpeg's audio](speakers/whip-repeat-stops-ffmpeg.md)
+- [A WHIP encoder that kept restarting evicted a waiting RTP registration](speakers/whip-restarts-evict-rtp.md)
+
+## Raft and storage
+
+- [A follower acknowledged an entry that it had not synced](storage/acknowledged-before-sync.md)
+- [A group whose disk had been full never elected a leader again](storage/candidate-on-a-full-disk.md)
+- [A group has no leader if only a leaving member has the change of members](storage/change-only-at-a-leaver.md)
+- [A power cut during `records set-members` left the group without a leader for good](storage/cut-in-a-change-of-members.md)
+- [A log whose end was corrupt or missing passed for whole](storage/cut-log-passes-for-whole.md)
+- [A follower's full disk ran the leader out of memory](storage/full-disk-kills-leader.md)
+- [A member whose disk hung passed for ready](storage/hung-disk-passes-for-ready.md)
+- [A leader whose disk hung in a snapshot never handed over](storage/hung-disk-stops-group.md)
+- [A new leader led for ever, and took no write](storage/leader-never-ready.md)
+- [A group's only member waited for a retired one, and nothing said so](storage/lone-member-waits-unseen.md)
+- [The tools took a damaged or half-filled disk for a whole one](storage/partial-disks-pass-for-whole.md)
+- [A power cut that saved sectors out of order counted as damage](storage/power-cut-counts-as-damage.md)
+- [Two races in Ratis 3.3.0 around a change of term](storage/ratis-term-races.md)
+- [Voice servers waited for frames that both brokers had refused](storage/refused-start-of-a-turn.md)
+- [An entry that replaced a synced one was acknowledged before its own sync](storage/replaced-entry-acknowledged-early.md)
+- [`set-members` reported success for a new address, and changed nothing](storage/set-members-ignores-address.md)
+- [Writes take up to 6.9 s to return after a power cut under 700 busy rooms](storage/slow-return-after-a-power-cut.md)
+- [A registry of one could never remove a member that it had replaced](storage/small-registry-keeps-old-member.md)
+- [`records status` succeeded with a member cut off](storage/status-passes-cut-off-member.md)
+- [Two members of three wait for the third](storage/two-of-three-wait.md)
+- [A follower left its group for 2 s over a snapshot that it did not need](storage/unneeded-snapshot.md)
+- [A node that had refused to start still wrote to its folder](storage/write-after-refused-start.md)
+
+## Tests and drills
+
+- [Browser tests could fail when a server was busy for a moment](testing/browser-tests-and-busy-servers.md)
+- [The demo ended void on two cores](testing/demo-void-on-two-cores.md)
+- [Tests that were eased after a failure](testing/eased-tests.md)
+- [The drill's judge reported an assignment lost that the directory had](testing/judge-takes-unlisted-for-lost.md)
+- [A test could wait for ever, and the build with it](testing/test-waits-for-ever.md)
+- [Two tests of joins passed by their seeds' luck](testing/two-tests-of-luck.md)
