@@ -77,6 +77,11 @@ public final class Catalog {
         return inTouch && !isBehind();
     }
 
+    /** Whether its sources bring word of the registry's leader. */
+    public boolean isInTouch() {
+        return inTouch;
+    }
+
     public void setInTouch(boolean isInTouch) {
         inTouch = isInTouch;
     }

@@ -29,9 +29,6 @@ public final class ClusterClock {
     /** By node, since the roles of one share a clock. */
     private final Map<String, Reading> readings = new HashMap<>();
 
-    /** What bridges tell a broker that has yet to hear the registry. It goes no further, since a cell may lie. */
-    private final Map<String, Long> hearsayMs = new HashMap<>();
-
     private long offsetMs;
     private boolean known;
 
@@ -47,16 +44,6 @@ public final class ClusterClock {
     /** Unix time. It is this host's own until anything better is known. */
     public long nowMs() {
         return known ? monotonicMs() + offsetMs : env.wallMs();
-    }
-
-    /** The same, but until anything better is known it is no later than most cells say. */
-    public long cautiousMs() {
-        if (known || hearsayMs.isEmpty()) {
-            return nowMs();
-        }
-        long[] all =
-                hearsayMs.values().stream().mapToLong(each -> each).sorted().toArray();
-        return Math.min(nowMs(), monotonicMs() + all[all.length / 2]);
     }
 
     /** What this host's wall clock will show at a time of this clock. */
@@ -83,8 +70,6 @@ public final class ClusterClock {
             if (!known) {
                 settle();
             }
-        } else if (!known && role == Role.BROKER && from.role() == Role.BRIDGE) {
-            hearsayMs.put(from.cell(), toldMs - monotonicMs());
         }
     }
 

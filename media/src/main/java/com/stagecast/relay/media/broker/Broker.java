@@ -37,7 +37,7 @@ public final class Broker implements Machine {
     private final Lease lease;
     private final Airtime airtime;
     private final Witness witness;
-    private final Numbering numbering;
+    private final Filing filing;
     private final Publisher bridges;
     private final Speakers speakers;
     private final CensusTaker census;
@@ -51,13 +51,13 @@ public final class Broker implements Machine {
         lease = new Lease(env, mesh, self);
         airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
         witness = new Witness(env, mesh.catalog(), airtime);
-        numbering = new Numbering(context, mesh);
+        filing = new Filing(mesh, self);
+        CellCopies cells = new CellCopies(context, mesh);
         bridges = new Publisher(
-                env, mesh.catalog(), numbering.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
+                env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
         Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
-        Microphones microphones = new Microphones(mesh.catalog(), numbering);
-        speakers = new Speakers(
-                context, mesh, lease, airtime, numbering, microphones, triage, bridges.homecoming(), this::admit);
+        Microphones microphones = new Microphones(env, mesh, filing, cells);
+        speakers = new Speakers(context, mesh, lease, airtime, microphones, triage, bridges.homecoming(), this::admit);
         census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
@@ -87,7 +87,7 @@ public final class Broker implements Machine {
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
-        return Math.min(nextNs, numbering.onTick());
+        return Math.min(nextNs, filing.onTick(env.nowNs()));
     }
 
     private boolean admit(long roomId, String speaker, FrameBuffer frame) {

@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,10 @@ final class Connection {
     /** Whether this is an application that a later one may have replaced at the other broker. */
     boolean mayBeReplaced;
 
+    /** The highest base that its source has shown, or has been sent. */
     long shownBase;
+
+    boolean wasAnswered;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Address onTrial;
     private long trialAskedNs;
@@ -63,6 +67,7 @@ final class Connection {
         this.session = session;
         this.claims = claims;
         this.hello = hello;
+        shownBase = Math.min(hello.base(), Frame.MAX_SEQUENCE);
         defers = hello.yields() && hello.defers();
         mayBeReplaced = !hello.yields() && hello.defers();
         boolean idle = defers || (hello.yields() && hello.base() == 0);
@@ -71,6 +76,11 @@ final class Connection {
         openedNs = nowNs;
         heardNs = nowNs;
         falteredNs = nowNs;
+    }
+
+    /** Whether its source was live at the other broker when it dialled this one. */
+    boolean cameOnAir() {
+        return hello.base() != 0 && !hello.defers();
     }
 
     void onHeard(long nowNs) {
@@ -122,6 +132,7 @@ final class Connection {
         defers = hello.yields() && ping.defers();
         mayBeReplaced = !hello.yields() && ping.defers();
         rests = ping.rests();
+        shownBase = Math.max(shownBase, Math.min(ping.base(), Frame.MAX_SEQUENCE));
     }
 
     /** For each status, so that the pass is renewed for as long as the speaker is here. */
@@ -134,7 +145,10 @@ final class Connection {
     }
 
     /** A status that answers a ping from a new address doubles as its challenge. */
-    void onStatusSent(Address to, long askedNs) {
+    void onStatusSent(Address to, SpeakMessage.Status status) {
+        long askedNs = status.askedNs();
+        wasAnswered = true;
+        shownBase = Math.max(shownBase, status.base());
         if (!to.equals(session.peer()) && (!to.equals(onTrial) || askedNs - trialAskedNs > TRIAL_NS)) {
             onTrial = to;
             trialAskedNs = askedNs;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.fence.Application;
+import com.stagecast.relay.core.source.Application;
+import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.speak.Origin;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 final class Microphone {
     final long room;
     final String speaker;
+    final Numbering numbering;
     final List<Connection> connections = new ArrayList<>();
 
     /** Whether its speaker must hear of the floor's next change, having perhaps been told that it is theirs. */
@@ -33,14 +35,7 @@ final class Microphone {
     long spokeNs = Long.MIN_VALUE;
     int rollsToWait;
 
-    private final Numbering numbering;
     private final ReplayWindow admitted = new ReplayWindow();
-
-    /** The newest that has been live here, or at an earlier broker of this lane. */
-    private Application application;
-
-    /** The tenure in which that one came here without a base. It is then newer than any that a predecessor knew. */
-    private long applicationBeganIn = Filing.NO_TENURE;
 
     private boolean hasSource;
     private long source;
@@ -53,70 +48,151 @@ final class Microphone {
     /** Whether {@link #highest} says how far the live source has counted, which a newcomer to it goes by. */
     private boolean knowsCount;
 
+    /** Whether the live source has taken the air here since the registry last answered. */
+    private boolean unconfirmed;
+
+    /** Whether it is also an application that came without a base. */
+    private boolean beganHere;
+
+    /** Whether the live source needs a higher base, as soon as it may be given one. */
+    private boolean outranked;
+
     private long refusedStart;
     private long newestMediaUs;
     private long highestAtRoll;
     private long bytesSinceRoll;
     private double kbitPerS;
 
-    Microphone(long room, String speaker, Application application, Numbering numbering) {
+    Microphone(long room, String speaker, Numbering numbering) {
         this.room = room;
         this.speaker = speaker;
-        this.application = application;
         this.numbering = numbering;
     }
 
-    Application application() {
-        return application;
+    /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
+    void add(Connection connection, long nowNs) {
+        hasSource &= !connection.defers || connections.stream().anyMatch(this::isLive);
+        if (numbering.checkTenure() || connections.isEmpty()) {
+            readCheckpoint(nowNs);
+        }
+        connections.add(connection);
     }
 
-    /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
-    void add(Connection connection) {
-        hasSource &= !connection.defers || connections.stream().anyMatch(this::isLive);
-        connections.add(connection);
+    /** For any change that may have given the room another broker. */
+    void checkTenure(long nowNs) {
+        if (numbering.checkTenure()) {
+            knowsCount = false;
+            if (!connections.isEmpty()) {
+                readCheckpoint(nowNs);
+            }
+        }
+    }
+
+    private void readCheckpoint(long nowNs) {
+        unconfirmed = true;
+        numbering.read(nowNs);
+    }
+
+    /**
+     * Whether the connection gets no answer and no air until the registry's checkpoint is here. With the registry down, that
+     * holds only for an application that would end one which has begun since, for their bases cannot be compared.
+     */
+    boolean mustWait(Connection connection, long nowNs) {
+        if (numbering.isRead()) {
+            return false;
+        }
+        boolean returns = !connection.hello.yields() && connection.hello.base() != 0 && !isLive(connection);
+        return (numbering.awaitsRegistry(nowNs) && !connection.cameOnAir())
+                || (returns
+                        && hasNewApplication(nowNs)
+                        && connection.hello.base() > application().base());
     }
 
     /**
      * Makes the connection's source the live one if it may be.
      *
-     * @param mayRaise whether a source that has a base may be given a higher one, and so pass for the newest
+     * @param mayNumber whether it may be given a new base, and so pass for the newest
      */
-    void claim(Connection connection, long itsBase, boolean mayRaise, long nowNs) {
-        connection.shownBase = itsBase;
-        recall();
+    void claim(Connection connection, boolean mayNumber, long nowNs) {
+        long shown = connection.shownBase;
         if (!isLive(connection)) {
-            long used = Math.max(base, highest());
-            if (connection.defers || isKeptOut(connection, nowNs) || (itsBase != 0 && itsBase <= used && !mayRaise)) {
+            boolean keepsBase = isAboveAllOthers(connection);
+            if (connection.defers || isKeptOut(connection, nowNs) || !(keepsBase || mayNumber)) {
                 return;
             }
             hasSource = true;
             source = connection.hello.source();
-            knowsCount = itsBase <= used;
-            base = itsBase > used ? itsBase : numbering.baseAbove(Math.max(used, application.base()));
-        } else if (itsBase == 0 && !knowsCount) {
+            unconfirmed = true;
+            beganHere = shown == 0 && !connection.hello.yields();
+            outranked = !keepsBase;
+            knowsCount = !keepsBase;
+        } else if (shown == 0 && !knowsCount) {
             knowsCount = true;
-            base = numbering.baseAbove(Math.max(base, highest()));
+            outranked = true;
         }
-        base = Math.max(base, itsBase);
+        outranked &= shown <= numbering.known().sequence();
+        base = Math.max(outranked && mayNumber ? numbering.nextBase() : base, shown);
+        outranked &= !mayNumber;
         origin = connection.hello.origin();
         inTimeNs = connection.isInTime(nowNs) ? nowNs : inTimeNs;
-        if (!connection.hello.yields()) {
-            if (itsBase == 0 || source != application.source()) {
-                applicationBeganIn = itsBase == 0 ? numbering.tenure(room) : Filing.NO_TENURE;
-            }
-            application = new Application(source, base);
-        }
+        Application application = connection.hello.yields() ? Application.NONE : new Application(source, base);
+        numbering.add(new Checkpoint(base, source, base, application));
+        numbering.onLive(connection.cameOnAir());
     }
 
-    /** Takes the bookmark's word for a later application than any that has been here, and lets go of the one that it replaced. */
-    void recall() {
-        Application named = numbering.applicationOf(room, speaker);
-        boolean beganHere = applicationBeganIn != Filing.NO_TENURE && applicationBeganIn == numbering.tenure(room);
-        if (named.isAfter(application) && named.source() != application.source() && !beganHere) {
-            hasSource &= source != application.source();
-            application = named;
-            applicationBeganIn = Filing.NO_TENURE;
+    private boolean isAboveAllOthers(Connection claimant) {
+        Checkpoint known = numbering.known();
+        boolean wasLast = known.source() == claimant.hello.source() && claimant.shownBase >= known.base();
+        return claimant.shownBase > Math.max(base, highest()) && (wasLast || claimant.shownBase > known.sequence());
+    }
+
+    /** Takes the registry's checkpoint, and says whether that may be news to a source. */
+    boolean onFiled(Checkpoint filed, long nowNs) {
+        boolean isNews = weighAgainst(filed, nowNs) || !numbering.isRead();
+        outranked |= numbering.onFiled(filed);
+        unconfirmed = false;
+        beganHere = false;
+        return isNews || outranked;
+    }
+
+    /** The same for the copy that the cells have kept. */
+    boolean onCellsCopy(Checkpoint copy, long nowNs) {
+        boolean isNews = weighAgainst(copy, nowNs);
+        numbering.add(copy);
+        return isNews;
+    }
+
+    /**
+     * A source that was numbered in ignorance of this checkpoint goes above it. Any other stays as it is: two that each
+     * reach only one broker would otherwise take the air from each other without end.
+     */
+    private boolean weighAgainst(Checkpoint told, long nowNs) {
+        if (!hasSource || numbering.known().includes(told)) {
+            return false;
         }
+        Application rival = told.application();
+        if (source == application().source()
+                && rival.source() != source
+                && rival.base() >= application().base()) {
+            hasSource = hasNewApplication(nowNs);
+            if (hasSource) {
+                numbering.add(told);
+                base = numbering.nextBase();
+                numbering.add(new Checkpoint(base, source, base, new Application(source, base)));
+            }
+        } else if (unconfirmed && told.sequence() >= base) {
+            outranked |= told.source() != source || numbering.mayLackThePast();
+        }
+        return true;
+    }
+
+    /** Whether the live source is an application that began here, and so is later than any that the registry knew. */
+    private boolean hasNewApplication(long nowNs) {
+        return beganHere && connections.stream().anyMatch(each -> isLive(each) && each.isAlive(nowNs));
+    }
+
+    private Application application() {
+        return numbering.known().application();
     }
 
     boolean isKeptOut(Connection claimant, long nowNs) {
@@ -131,9 +207,9 @@ final class Microphone {
     /** That holds while its successor is away. A higher base says that the other broker saw them in the other order. */
     private boolean wasReplaced(Connection claimant) {
         return !claimant.hello.yields()
-                && claimant.hello.source() != application.source()
+                && claimant.hello.source() != application().source()
                 && claimant.shownBase != 0
-                && claimant.shownBase <= application.base();
+                && claimant.shownBase <= application().base();
     }
 
     /**
@@ -169,14 +245,9 @@ final class Microphone {
         return Collections.min(connections, Comparator.comparing(this::isLive).thenComparingLong(each -> each.heardNs));
     }
 
-    /** The live source's base, for frames under this grant. */
-    long baseFor(long grant, boolean mayRaise) {
-        knowsCount &= numbering.carries(room);
-        base = grant == 0 || !mayRaise ? base : numbering.clearOfEarlier(room, grant, source, base);
-        if (source == application.source() && base > application.base()) {
-            application = new Application(source, base);
-        }
-        return base;
+    /** Where the connection's sequences start, or 0 if its source is not the live one. */
+    long baseOf(Connection connection) {
+        return isLive(connection) ? base : 0;
     }
 
     /** An idle source is an edge whose encoder sends nothing, which is no sign of the speaker. */
@@ -240,7 +311,7 @@ final class Microphone {
         knowsCount = true;
         wasShed = false;
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
-        numbering.onAdmitted(room, frame, source, base, application);
+        numbering.onAdmitted(frame, source, base);
         bytesSinceRoll += frame.payloadBytes();
     }
 

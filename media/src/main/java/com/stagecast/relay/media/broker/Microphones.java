@@ -2,37 +2,83 @@ package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A broker's {@link Microphone}s, by room and speaker. */
+/** A broker's {@link Microphone}s, by room and speaker. It hands each the checkpoints that come for it. */
 final class Microphones {
-    private final Catalog catalog;
-    private final Numbering numbering;
-    private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
-    private final Departed departed = new Departed();
+    /** Those of speakers who have left are kept, for their checkpoints are needed while the registry is down. */
+    private static final int MAX_UNUSED = 10_000;
 
-    Microphones(Catalog catalog, Numbering numbering) {
-        this.catalog = catalog;
-        this.numbering = numbering;
+    private final Env env;
+    private final Catalog catalog;
+    private final Filing filing;
+    private final CellCopies cells;
+    private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private final SequencedMap<Speaker, Microphone> unused = new LinkedHashMap<>();
+
+    private record Speaker(long room, String name) {}
+
+    Microphones(Env env, Mesh mesh, Filing filing, CellCopies cells) {
+        this.env = env;
+        this.catalog = mesh.catalog();
+        this.filing = filing;
+        this.cells = cells;
+        mesh.feed().watch(change -> {
+            if (change.entry() instanceof Room room) {
+                in(room.id()).forEach(each -> each.checkTenure(env.nowNs()));
+            } else if (change.entry() == null || change.entry() instanceof Slot) {
+                forEach(each -> each.checkTenure(env.nowNs()));
+            }
+        });
+    }
+
+    /** Calls back with each microphone whose sources may have to hear of a checkpoint that has come. */
+    void onCheckpoint(Consumer<Microphone> watcher) {
+        filing.onAnswers(answer -> {
+            Microphone microphone = find(answer.room(), answer.speaker());
+            if (microphone != null && microphone.onFiled(answer.checkpoint(), env.nowNs())) {
+                watcher.accept(microphone);
+            }
+        });
+        cells.bookmarks.watch(id -> {
+            Room room = catalog.room(id);
+            Microphone holder = room == null ? null : find(id, room.floor().speaker());
+            if (holder != null && recall(holder)) {
+                watcher.accept(holder);
+            }
+        });
     }
 
     /** Makes it if there is none. */
     Microphone of(long room, String speaker) {
-        return byRoom.computeIfAbsent(room, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(speaker, _ -> new Microphone(room, speaker, departed.take(room, speaker), numbering));
+        Microphone microphone = byRoom.computeIfAbsent(room, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(
+                        speaker,
+                        _ -> Objects.requireNonNullElseGet(
+                                unused.remove(new Speaker(room, speaker)),
+                                () -> new Microphone(room, speaker, new Numbering(room, speaker, filing, cells))));
+        recall(microphone);
+        return microphone;
     }
 
     @Nullable
     Microphone find(long room, String speaker) {
-        return byRoom.getOrDefault(room, Map.of()).get(speaker);
+        Microphone inUse = byRoom.getOrDefault(room, Map.of()).get(speaker);
+        return inUse != null ? inUse : unused.get(new Speaker(room, speaker));
     }
 
+    /** Those in use, here and in {@link #forEach}. */
     Collection<Microphone> in(long room) {
         return byRoom.getOrDefault(room, Map.of()).values();
     }
@@ -42,12 +88,25 @@ final class Microphones {
     }
 
     void forgetUnused() {
-        byRoom.values()
-                .forEach(room -> room.values().stream().filter(this::isUnused).forEach(departed::keep));
+        forEach(each -> {
+            if (isUnused(each)) {
+                unused.put(new Speaker(each.room, each.speaker), each);
+            }
+        });
         byRoom.values().removeIf(room -> room.values().removeIf(this::isUnused) && room.isEmpty());
+        while (unused.size() > MAX_UNUSED) {
+            filing.forget(unused.pollFirstEntry().getValue().numbering);
+        }
     }
 
-    /** The holder's sequences are kept however long they stay away, for they return under the same grant. */
+    private boolean recall(Microphone microphone) {
+        Room room = catalog.room(microphone.room);
+        return room != null
+                && room.floor().speaker().equals(microphone.speaker)
+                && microphone.onCellsCopy(cells.of(room), env.nowNs());
+    }
+
+    /** The holder's is kept however long they stay away, for they return under the same grant. */
     private boolean isUnused(Microphone microphone) {
         Room room = catalog.room(microphone.room);
         return microphone.connections.isEmpty()

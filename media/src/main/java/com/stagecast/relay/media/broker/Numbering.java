@@ -1,118 +1,158 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.fence.Application;
-import com.stagecast.relay.core.fence.FiledBookmark;
-import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.media.stream.Bookmark;
-import com.stagecast.relay.media.stream.Bookmarks;
-import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.core.source.Application;
+import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.FrameHead;
-import com.stagecast.relay.protocol.wire.Writer;
-import java.security.MessageDigest;
-import java.util.Arrays;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each source a base above every mark of its grant, since a listener's never goes back. What this broker has not
- * seen itself, it has from the {@link Bookmark}s that its predecessors left with the cells and the registry.
+ * A broker's copy of one speaker's {@link Checkpoint}. Each source that takes the air is numbered above it, so a listener's
+ * mark never has to go back, and of two applications the one with the higher base is the later.
+ *
+ * <p>The registry's log has the lasting copy. A broker reads that before it answers a speaker, and files each change.
+ * While the registry is down it counts on from its own copy, and those numbers may be lost with every node that knows
+ * them. So a broker that inherits a grant has the registry skip a {@link #BLOCK}, and moves its source above that.
  */
 final class Numbering {
-    /** Clears whatever the last source sent that only the other broker saw. */
-    private static final long BASE_STEP = 1 << 20;
+    /** More than a speaker uses while the registry is down: it takes over 2,700 changes of source. */
+    private static final long BLOCK = 8192 * Checkpoint.STEP;
 
-    /** A bookmark is renewed after this many frames, so a mark is less than half a step above even an old one. */
-    private static final long BOOKMARK_EVERY = BASE_STEP / 64;
+    /** A registry that has not answered for this long counts as down. */
+    private static final long PATIENCE_NS = Timing.SECOND;
 
-    /** The same holds for the registry's, each of which costs a write. */
-    private static final long FILE_EVERY = BASE_STEP / 4;
-
-    /** Bases also follow the cluster's clock, which is all that is left if every bookmark is lost. One host's may be fast. */
-    private static final long BASE_PER_MS = 1024;
-
-    /** Leaves half of all sequences, however fast that clock is. */
-    private static final long LATEST_MS = (1L << 52) / BASE_PER_MS;
-
-    final Bookmarks bookmarks;
-
-    private final NodeContext context;
-    private final Mesh mesh;
+    private final long room;
+    private final String speaker;
     private final Filing filing;
+    private final CellCopies cells;
+    private Checkpoint known = Checkpoint.NONE;
+    private Checkpoint leftWithCells = Checkpoint.NONE;
+    private long leftUnderGrant;
 
-    Numbering(NodeContext context, Mesh mesh) {
-        this.context = context;
-        this.mesh = mesh;
-        bookmarks = new Bookmarks(mesh, this::isGenuine);
-        filing = new Filing(mesh, context.self(), bookmarks, FILE_EVERY, this::leave);
+    /** The registry's, or null until it has answered. */
+    private @Nullable Checkpoint filed;
+
+    private long askedNs;
+    private long tenure = Filing.NO_TENURE;
+    private Past past = Past.UNJUDGED;
+
+    /** The end of the block that is being skipped, or 0. */
+    private long skipTo;
+
+    /** What the checkpoint says of the sequences that were used before this tenure. */
+    private enum Past {
+        UNJUDGED,
+        MAY_BE_MISSING,
+        COVERED
+    }
+
+    Numbering(long room, String speaker, Filing filing, CellCopies cells) {
+        this.room = room;
+        this.speaker = speaker;
+        this.filing = filing;
+        this.cells = cells;
+    }
+
+    Checkpoint known() {
+        return known;
     }
 
     /** Whether this broker holds the room's slot. */
-    boolean carries(long room) {
-        return filing.carries(room);
+    boolean isCarried() {
+        return tenure != Filing.NO_TENURE;
     }
 
-    /** See {@link Filing#tenure}. */
-    long tenure(long room) {
-        return filing.tenure(room);
+    /** Says whether the room's slot has changed hands since the last call. */
+    boolean checkTenure() {
+        long before = tenure;
+        tenure = filing.tenure(room);
+        past = tenure == before ? past : Past.UNJUDGED;
+        return tenure != before;
     }
 
-    /** The newest that the bookmark names, if that is this speaker's. */
-    Application applicationOf(long id, String speaker) {
-        Room room = mesh.catalog().room(id);
-        Bookmark last = bookmarks.of(id);
-        boolean isTheirs = room != null
-                && room.floor().grant() == last.grant()
-                && room.floor().speaker().equals(speaker);
-        return isTheirs ? last.application() : Application.NONE;
+    /** Asks for the registry's copy, which may have moved on without this broker. */
+    void read(long nowNs) {
+        filed = null;
+        askedNs = nowNs;
+        settle();
     }
 
-    long onTick() {
-        return filing.onTick(context.env().nowNs());
+    boolean isRead() {
+        return filed != null;
     }
 
-    /** One lane's bases are even and the other's odd, so two sources never get the same, and one is always the newer. */
-    long baseAbove(long used) {
-        long base = Math.max(used + BASE_STEP, Math.min(mesh.clock().cautiousMs(), LATEST_MS) * BASE_PER_MS);
-        return base + ((base ^ context.self().lane().ordinal()) & 1);
+    boolean awaitsRegistry(long nowNs) {
+        return filed == null && isCarried() && nowNs - askedNs < PATIENCE_NS && filing.expectsAnswers();
     }
 
-    /** The base as it is, unless frames under it would fall behind those of an earlier source. */
-    long clearOfEarlier(long room, long grant, long source, long base) {
-        filing.settle(room);
-        Bookmark last = bookmarks.of(room);
-        // The other broker's base for the same run may be a little higher. A whole step higher, the count has begun
-        // anew.
-        boolean isOwn = last.source() == source && last.base() <= base && base < last.base() + BASE_STEP;
-        return last.grant() != grant || isOwn || base > last.sequence() + BASE_STEP / 2
-                ? base
-                : baseAbove(last.sequence());
+    /** One lane's bases are even steps and the other's odd, so two sources never get the same. A step is left clear. */
+    long nextBase() {
+        long steps = known.sequence() / Checkpoint.STEP + 2;
+        return (steps + ((steps ^ filing.lane().ordinal()) & 1)) * Checkpoint.STEP;
     }
 
-    void onAdmitted(long room, FrameHead frame, long source, long base, Application application) {
-        Bookmark last = bookmarks.of(room);
-        if (frame.grant() > last.grant()
-                || (frame.grant() == last.grant() && frame.sequence() >= last.sequence() + BOOKMARK_EVERY)) {
-            leave(new FiledBookmark(room, frame.grant(), frame.sequence(), source, base, application));
+    void add(Checkpoint news) {
+        if (!known.includes(news)) {
+            known = known.and(news);
+            settle();
         }
     }
 
-    private void leave(FiledBookmark news) {
-        FiledBookmark all = bookmarks.of(news.room()).unsealed(news.room()).and(news);
-        byte[] seal = seal(context.coreKey(), all);
-        bookmarks.offer(
-                all.room(),
-                new Bookmark(all.grant(), all.sequence(), all.source(), all.base(), all.application(), seal));
+    /** A source that came while it was on air in the other lane shows by its base how far the sequences have come. */
+    void onLive(boolean cameOnAir) {
+        if (past == Past.UNJUDGED && isCarried()) {
+            past = !cameOnAir && filing.hasInherited(room, speaker) ? Past.MAY_BE_MISSING : Past.COVERED;
+            settle();
+        }
     }
 
-    private boolean isGenuine(long room, Bookmark shown) {
-        return context.keys().coreKeys().stream()
-                .map(key -> seal(key, shown.unsealed(room)))
-                .anyMatch(seal -> MessageDigest.isEqual(seal, shown.seal()));
+    boolean mayLackThePast() {
+        return past == Past.MAY_BE_MISSING;
     }
 
-    private static byte[] seal(byte[] coreKey, FiledBookmark bookmark) {
-        Writer body = new Writer();
-        FiledBookmark.write(body, bookmark);
-        return Arrays.copyOf(Keys.derive(coreKey, "bookmark", body.toBytes()), Bookmark.SEAL_BYTES);
+    /** Takes the registry's answer. Says whether that completes the skip of a block, which the live source must follow. */
+    boolean onFiled(Checkpoint answer) {
+        filed = filed == null ? answer : filed.and(answer);
+        known = known.includes(answer) ? known : known.and(answer);
+        boolean skipped = skipTo != 0 && answer.sequence() >= skipTo;
+        if (skipped) {
+            skipTo = 0;
+            past = Past.COVERED;
+        }
+        settle();
+        return skipped;
+    }
+
+    void onAdmitted(FrameHead frame, long source, long base) {
+        if (frame.sequence() / Checkpoint.STEP > known.sequence() / Checkpoint.STEP) {
+            add(new Checkpoint(frame.sequence(), source, base, Application.NONE));
+        }
+        if (frame.grant() != leftUnderGrant || !known.equals(leftWithCells)) {
+            leftUnderGrant = frame.grant();
+            leftWithCells = known;
+            cells.leave(room, frame.grant(), known);
+        }
+    }
+
+    boolean isSettled() {
+        return filing.tenure(room) == Filing.NO_TENURE || (filed != null && filed.includes(toFile().checkpoint()));
+    }
+
+    /** A block's end is filed before anything is numbered from it, or the next broker would skip to the same place. */
+    SpeakerCheckpoint toFile() {
+        return new SpeakerCheckpoint(
+                room, speaker, known.and(new Checkpoint(skipTo, known.source(), known.base(), Application.NONE)));
+    }
+
+    private void settle() {
+        if (past == Past.MAY_BE_MISSING && filed != null && skipTo == 0) {
+            skipTo = known.sequence() + BLOCK;
+        }
+        if (isSettled()) {
+            filing.forget(this);
+        } else {
+            filing.send(this);
+        }
     }
 }

@@ -45,7 +45,6 @@ final class Speakers implements Guests {
             Mesh mesh,
             Lease lease,
             Airtime airtime,
-            Numbering numbering,
             Microphones microphones,
             Triage triage,
             Homecoming homecoming,
@@ -56,8 +55,7 @@ final class Speakers implements Guests {
         this.homecoming = homecoming;
         uplinks = new Uplinks(env, gate);
         longTokens = new LongTokens(env);
-        statuses = new Statuses(
-                context, mesh, lease, airtime, numbering, microphones, bySession.values(), this::disconnect);
+        statuses = new Statuses(context, mesh, lease, airtime, microphones, bySession.values(), this::disconnect);
         authentication = new Authentication(context, mesh, lease, statuses, longTokens, this::connect);
     }
 
@@ -77,7 +75,7 @@ final class Speakers implements Guests {
     public void onHelloAgain(long session) {
         Connection connection = bySession.get(session);
         if (connection != null) {
-            statuses.inform(connection);
+            statuses.claim(connection, connection.session.peer());
         }
         longTokens.ask(session);
     }
@@ -113,9 +111,8 @@ final class Speakers implements Guests {
                 statuses.onEcho(connection, askedNs);
             }
             case PING -> {
-                SpeakMessage.Ping ping = SpeakMessage.Ping.read(in);
-                connection.onPing(ping);
-                statuses.claim(connection, ping.base(), from);
+                connection.onPing(SpeakMessage.Ping.read(in));
+                statuses.claim(connection, from);
             }
             case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> disconnect(connection);
@@ -155,13 +152,13 @@ final class Speakers implements Guests {
         if (sureOfRoom) {
             connection.confirmRoom();
         }
-        microphone.add(connection);
+        microphone.add(connection, env.nowNs());
         bySession.put(session.id(), connection);
         if (turnedAway) { // not at the refusal itself, or strangers could keep a broker from being ready
             turnedAway = false;
             homecoming.onMoreToCome(env.nowNs());
         }
-        statuses.claim(connection, hello.base(), session.peer());
+        statuses.claim(connection, session.peer());
     }
 
     private void disconnect(Connection connection) {

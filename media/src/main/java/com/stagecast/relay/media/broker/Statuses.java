@@ -14,7 +14,6 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -35,7 +34,6 @@ final class Statuses {
     private final Catalog catalog;
     private final Lease lease;
     private final Airtime airtime;
-    private final Numbering numbering;
     private final Microphones microphones;
     private final Collection<Connection> connections;
     private final Consumer<Connection> disconnect;
@@ -50,7 +48,6 @@ final class Statuses {
             Mesh mesh,
             Lease lease,
             Airtime airtime,
-            Numbering numbering,
             Microphones microphones,
             Collection<Connection> connections,
             Consumer<Connection> disconnect) {
@@ -59,12 +56,11 @@ final class Statuses {
         this.catalog = mesh.catalog();
         this.lease = lease;
         this.airtime = airtime;
-        this.numbering = numbering;
         this.microphones = microphones;
         this.connections = connections;
         this.disconnect = disconnect;
         mesh.feed().watch(this::onChange);
-        numbering.bookmarks.watch(this::inform);
+        microphones.onCheckpoint(this::reconsider);
     }
 
     /** Returns when to call again. */
@@ -81,9 +77,13 @@ final class Statuses {
         news.forget(connection);
     }
 
-    void claim(Connection connection, long base, Address from) {
+    /** Puts the connection's source on air if it may be, and answers it. */
+    void claim(Connection connection, Address from) {
         Microphone microphone = connection.microphone;
-        microphone.claim(connection, Math.min(base, Frame.MAX_SEQUENCE), mayRaise(connection), env.nowNs());
+        if (microphone.mustWait(connection, env.nowNs())) {
+            return;
+        }
+        microphone.claim(connection, mayNumber(connection), env.nowNs());
         if (connection.hello.yields() || !microphone.isKeptOut(connection, env.nowNs())) {
             inform(connection, from);
         } else {
@@ -91,9 +91,19 @@ final class Statuses {
         }
     }
 
+    /** In the order in which they came. One that has had its answer and fallen silent must not take the air. */
+    private void reconsider(Microphone microphone) {
+        for (Connection each : List.copyOf(microphone.connections)) {
+            if (!each.wasAnswered || each.isAlive(env.nowNs())) {
+                reminders.onNews(each, env.nowNs());
+                claim(each, each.session.peer());
+            }
+        }
+    }
+
     /** A source that was replaced must not be raised above its successor by a broker that merely does not hear that one. */
-    private boolean mayRaise(Connection connection) {
-        return !connection.mayBeReplaced && lease.isHeld(env.nowNs()) && numbering.carries(connection.microphone.room);
+    private boolean mayNumber(Connection connection) {
+        return !connection.mayBeReplaced && lease.isHeld(env.nowNs()) && connection.microphone.numbering.isCarried();
     }
 
     private void onChange(CatalogFeed.Change change) {
@@ -145,14 +155,16 @@ final class Statuses {
         if (lease.isRenewedSince(connection.openedNs)) {
             connection.confirmRoom();
         }
-        microphone.recall();
+        if (microphone.mustWait(connection, env.nowNs())) {
+            return;
+        }
         microphone.wasToldOfFloor |= airtime.concerns(room, microphone.speaker);
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),
                 standing.version(),
                 standing.grant(),
-                microphone.isLive(connection) ? microphone.baseFor(standing.grant(), mayRaise(connection)) : 0,
+                microphone.baseOf(connection),
                 microphone.highest(),
                 brokerOf(room, Lane.A),
                 brokerOf(room, Lane.B),
@@ -163,7 +175,7 @@ final class Statuses {
                 microphone.newestMediaUs(),
                 lease.isHeld(env.nowNs()));
         connection.session.sendTo(env, to, status.write(out));
-        connection.onStatusSent(to, status.askedNs());
+        connection.onStatusSent(to, status);
     }
 
     /** Not with a twin, which must notice its death at once, nor before its frames can be dated. */

@@ -28,7 +28,7 @@ final class Uplinks {
 
     void onFrames(Connection connection, Reader in, long now) {
         Microphone microphone = connection.microphone;
-        if (!microphone.isLive(connection)) {
+        if (!microphone.isLive(connection) || microphone.mustWait(connection, now)) {
             env.counters().dropped("replaced_source").increment();
             return;
         }

@@ -15,7 +15,6 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -106,7 +105,6 @@ class PausedIngestTest {
     }
 
     @Test
-    @KnownIssue("the encoders on air while both cuts last")
     void encodersOfOneSsrcThatEachReachOneBrokerDoNotTakeTurns() {
         Studio.Encoder main = studio.new Encoder('A', 1, 1234);
         studio.run(1000);

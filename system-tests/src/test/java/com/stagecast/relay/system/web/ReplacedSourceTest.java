@@ -10,7 +10,6 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -74,8 +73,7 @@ class ReplacedSourceTest {
     }
 
     @Test
-    @KnownIssue("who was heard")
-    void orIfBothBrokersRestartedThenToo() {
+    void staysOutIfBothBrokersRestartedWhileAGuestHadTheFloor() {
         studio.lost = studio.lost.or(this::isTheNewOnes);
         studio.cluster.ok(new Write.GrantFloor("final", "guest"));
         restartBrokersInTurn();

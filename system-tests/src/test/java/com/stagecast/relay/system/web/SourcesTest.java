@@ -10,7 +10,6 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -104,7 +103,7 @@ class SourcesTest {
     }
 
     @Test
-    void orIfABrokerStartedWithThatClockWhileTheRegistryWasDown() {
+    void theHolderIsHeardThoughABrokerStartedWithAFastClockWhileTheRegistryWasDown() {
         Node broker = studio.broker(Lane.A);
         studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
         studio.restart(List.of(broker));
@@ -120,8 +119,7 @@ class SourcesTest {
     }
 
     @Test
-    @KnownIssue("the new source's gap")
-    void orIfItsCountRanAheadOfTheClockWhileTheRegistryWasDown() {
+    void theHolderIsHeardThoughItsLastSourcesCountRanAheadWhileTheRegistryWasDown() {
         studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
         speakThroughAFastClock();
         restartTheRestAndThenTheRegistry();
@@ -136,8 +134,7 @@ class SourcesTest {
     }
 
     @Test
-    @KnownIssue("the new device's end")
-    void orIfTheClustersClockWentBackSinceTheLastOneCame() {
+    void aNewDeviceIsNotEndedThoughTheClustersClockWentBackSinceTheLastOneCame() {
         assertThat(endOfANewDeviceAfterTheClockWentBack(HOUR_MS / 60))
                 .as("the new device's end")
                 .isNull();
@@ -364,7 +361,7 @@ class SourcesTest {
         assertThat(studio.framesOf(encoder.name)).isEqualTo(encoder.sent);
     }
 
-    /** The last device never had the floor, so no bookmark names it. */
+    /** The last device never had the floor, so no cell knows of it. */
     private Reason endOfANewDeviceAfterTheClockWentBack(long byMs) {
         studio.cluster.ok(new Write.GrantFloor("final", "guest"));
         stepEveryClock(byMs);
@@ -401,7 +398,7 @@ class SourcesTest {
         studio.run(15_000);
     }
 
-    /** Its count is over an hour ahead of any clock too, so that only a bookmark gets the next source heard. */
+    /** Its count is far ahead of its base too. */
     private void speakThroughAFastClock() {
         speakThroughAFastClock(SpeakerOptions.startingNearWrap());
     }

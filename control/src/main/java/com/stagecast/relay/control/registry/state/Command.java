@@ -7,7 +7,7 @@ import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
-import com.stagecast.relay.core.fence.FiledBookmark;
+import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -49,8 +49,11 @@ public sealed interface Command {
      */
     record Renew(long fence, Floor leaver, long removedAtMs) implements Command {}
 
-    /** A broker's word on how far a room's sequences have come in its lane. */
-    record File(Lane lane, FiledBookmark bookmark) implements Command {}
+    /** Only the logs of records 2 hold it. */
+    record File(Lane lane, OldBookmarks.Row bookmark) implements Command {}
+
+    /** A broker says how far a speaker's sequences have come. */
+    record FileCheckpoint(SpeakerCheckpoint sent) implements Command {}
 
     /** A call that was refused before the log. It is logged all the same, so that no other copy of it is applied. */
     record Refuse(Call call, Problem problem, String message) implements Awaited {
@@ -170,8 +173,9 @@ public sealed interface Command {
                         .varint(leaver.grant())
                         .text(leaver.speaker())
                         .varint(removedAtMs);
-            case File(Lane lane, FiledBookmark bookmark) ->
-                FiledBookmark.write(out.u8(73).choice(lane), bookmark);
+            case FileCheckpoint(SpeakerCheckpoint sent) -> SpeakerCheckpoint.write(out.u8(110), sent);
+            case File(Lane lane, OldBookmarks.Row bookmark) ->
+                OldBookmarks.Row.write(out.u8(73).choice(lane), bookmark);
             case Found(long origin) -> out.u8(83).varint(origin);
             case Founded(String cell) -> out.u8(81).text(cell);
             case NoteHistory(String cell, Cell.History history) ->
@@ -247,7 +251,8 @@ public sealed interface Command {
             case 61 -> new DisableWebhook(in.text(), in.text());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
             case 72 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), in.varint());
-            case 73 -> new File(in.choice(Lane.values()), FiledBookmark.read(in));
+            case 110 -> new FileCheckpoint(SpeakerCheckpoint.read(in));
+            case 73 -> new File(in.choice(Lane.values()), OldBookmarks.Row.read(in));
             default -> OldLog.read(tag, in);
         };
     }

@@ -9,7 +9,7 @@ import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
-import com.stagecast.relay.core.fence.FiledBookmark;
+import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +37,8 @@ final class CommandRules {
             case Command.Schedule(long fence, long afterNs) -> state.rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver, long removedAtMs) ->
                 state.rooms.renew(fence, leaver, removedAtMs);
-            case Command.File(Lane lane, FiledBookmark bookmark) -> state.bookmarks.file(lane, bookmark);
+            case Command.File(Lane lane, OldBookmarks.Row bookmark) -> state.checkpoints.old.file(lane, bookmark);
+            case Command.FileCheckpoint(SpeakerCheckpoint sent) -> state.checkpoints.file(sent);
             case Command.Found(long origin) -> {
                 if (state.catalog.version() == 0) {
                     if (state.events.lastGap() == 0) {
@@ -108,7 +109,7 @@ final class CommandRules {
             return switch (call.write()) {
                 case Write.CreateRoom w -> new Result.RoomIs(state.rooms.create(w, atMs));
                 case Write.EndRoom w ->
-                    new Result.RoomIs(state.bookmarks.onEnded(state.speakers.onEnded(state.rooms.end(w, atMs))));
+                    new Result.RoomIs(state.checkpoints.onEnded(state.speakers.onEnded(state.rooms.end(w, atMs))));
                 case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
                     new Result.RoomIs(state.rooms.setFloor(

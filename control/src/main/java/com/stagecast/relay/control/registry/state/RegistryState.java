@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
@@ -39,7 +38,7 @@ public final class RegistryState implements ReplicatedState {
     final FoundedCells foundedCells = new FoundedCells();
     private final Placement placement;
     final ConnectedSpeakers speakers;
-    final FiledBookmarks bookmarks;
+    final Checkpoints checkpoints;
     final RoomRules rooms;
     final SlotRules slots;
     final ClusterRules cluster;
@@ -79,7 +78,7 @@ public final class RegistryState implements ReplicatedState {
         this.observer = observer;
         placement = new Placement(catalog);
         speakers = new ConnectedSpeakers(catalog, events);
-        bookmarks = new FiledBookmarks(catalog);
+        checkpoints = new Checkpoints(catalog);
         rooms = new RoomRules(catalog, feed, fences, placement, events);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
@@ -111,8 +110,8 @@ public final class RegistryState implements ReplicatedState {
         return speakers;
     }
 
-    public FiledBookmarks bookmarks() {
-        return bookmarks;
+    public Checkpoints checkpoints() {
+        return checkpoints;
     }
 
     public FoundedCells foundedCells() {

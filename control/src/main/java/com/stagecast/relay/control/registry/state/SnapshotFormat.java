@@ -34,6 +34,7 @@ final class SnapshotFormat {
     static final int SPEAKERS = 14;
     static final int BOOKMARKS_A = 15;
     static final int BOOKMARKS_B = 16;
+    static final int CHECKPOINTS = 40;
     static final int STRAY_REMOVALS = 17;
     static final int KNOWS_ALL_FOUNDED_CELLS = 18;
     static final int FOUNDED_CELLS = 19;
@@ -65,8 +66,9 @@ final class SnapshotFormat {
                 .with(EVENT_ORIGIN, state.events.originTable())
                 .with(WEBHOOKS, state.webhooks.table())
                 .with(SPEAKERS, state.speakers.table())
-                .with(BOOKMARKS_A, state.bookmarks.table(Lane.A))
-                .with(BOOKMARKS_B, state.bookmarks.table(Lane.B))
+                .with(BOOKMARKS_A, state.checkpoints.old.table(Lane.A))
+                .with(BOOKMARKS_B, state.checkpoints.old.table(Lane.B))
+                .with(CHECKPOINTS, state.checkpoints.table())
                 .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
                 .with(KNOWS_ALL_FOUNDED_CELLS, state.foundedCells.knowsAllTable())
                 .with(FOUNDED_CELLS, state.foundedCells.table())

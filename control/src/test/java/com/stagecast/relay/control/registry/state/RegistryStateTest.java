@@ -19,10 +19,11 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
-import com.stagecast.relay.core.fence.Application;
-import com.stagecast.relay.core.fence.FiledBookmark;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.source.Application;
+import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -105,21 +106,43 @@ class RegistryStateTest {
     }
 
     @Test
-    void keepsEachLanesNewestBookmarkAcrossASnapshotUntilTheRoomEnds() throws IOException {
+    void keepsEachSpeakersCheckpointAcrossASnapshotUntilTheRoomEnds() throws IOException {
         long room = giveNotice().roomId();
-        FiledBookmark newest = new FiledBookmark(room, 2, 5, -1, 3, new Application(7, 2));
+        Checkpoint newest = new Checkpoint(5, -1, 3, new Application(7, 2));
         apply(
-                new Command.File(Lane.B, new FiledBookmark(room, 2, 5, -1, 3, Application.NONE)),
-                new Command.File(Lane.B, new FiledBookmark(room, 2, 4, 7, 2, new Application(7, 2))),
-                new Command.File(Lane.B, new FiledBookmark(room, 1, 9, 1, 8, new Application(1, 8))));
+                new Command.FileCheckpoint(
+                        new SpeakerCheckpoint(room, "cy", new Checkpoint(5, -1, 3, Application.NONE))),
+                new Command.FileCheckpoint(
+                        new SpeakerCheckpoint(room, "cy", new Checkpoint(4, 7, 2, new Application(7, 2)))));
 
         state = restored(bytesOf(state.snapshot()));
 
-        assertThat(state.bookmarks().of(Lane.B, room)).isEqualTo(newest);
-        assertThat(state.bookmarks().of(Lane.A, room)).isEqualTo(FiledBookmark.none(room));
+        assertThat(state.checkpoints().of(room, "cy")).isEqualTo(newest);
+        assertThat(state.checkpoints().of(room, "ann")).isEqualTo(Checkpoint.NONE);
         write(new Write.EndRoom("final"));
-        apply(new Command.File(Lane.B, newest));
-        assertThat(state.bookmarks().of(Lane.B, room)).isEqualTo(FiledBookmark.none(room));
+        apply(new Command.FileCheckpoint(new SpeakerCheckpoint(room, "cy", newest)));
+        assertThat(state.checkpoints().of(room, "cy")).isEqualTo(Checkpoint.NONE);
+    }
+
+    @Test
+    void takesTheBookmarksOfRecords2AsTheCheckpointOfTheirGrantsHolder() throws IOException {
+        giveNotice();
+        Room room = state.catalog().room("final");
+        long grant = room.floor().grant();
+        apply(
+                new Command.File(
+                        Lane.A, new OldBookmarks.Row(room.id(), grant, new Checkpoint(5, -1, 3, Application.NONE))),
+                new Command.File(
+                        Lane.B, new OldBookmarks.Row(room.id(), grant, new Checkpoint(4, 7, 2, new Application(7, 2)))),
+                new Command.File(
+                        Lane.B,
+                        new OldBookmarks.Row(room.id(), grant - 1, new Checkpoint(9, 1, 8, new Application(1, 8)))));
+
+        state = restored(bytesOf(state.snapshot()));
+
+        assertThat(state.checkpoints().of(room.id(), room.floor().speaker()))
+                .isEqualTo(new Checkpoint(5, -1, 3, new Application(7, 2)));
+        assertThat(state.checkpoints().of(room.id(), "somebody else")).isEqualTo(Checkpoint.NONE);
     }
 
     @Test
