@@ -12,6 +12,9 @@ const PORTS_EACH = 200;
 /** Below the ports that the Java tests draw from, since those may be running too. */
 const FIRST_PORT = Number(process.env.STAGECAST_TEST_PORT ?? 14_000);
 
+/** A file gets 15 minutes, and no process that it has left can hold the run up after that. */
+const TEST_OPTIONS = ["--test", "--test-reporter=spec", "--test-timeout=900000", "--test-force-exit"];
+
 function allowedCores(): number[] {
   const list = /Cpus_allowed_list:\s*(\S+)/.exec(readFileSync("/proc/self/status", "utf8"))?.[1] ?? "0";
   return list.split(",").flatMap((range) => {
@@ -33,9 +36,7 @@ async function runLane(lane: number): Promise<void> {
   const own = cores.slice(Math.floor((lane * cores.length) / lanes), Math.floor(((lane + 1) * cores.length) / lanes));
   const env = lanes > 1 ? { ...process.env, STAGECAST_TEST_PORT: `${FIRST_PORT + lane * PORTS_EACH}` } : process.env;
   for (let file = waiting.shift(); file; file = waiting.shift()) {
-    const child = spawn("taskset", ["-c", own.join(), process.execPath, "--test", "--test-reporter=spec", file], {
-      env,
-    });
+    const child = spawn("taskset", ["-c", own.join(), process.execPath, ...TEST_OPTIONS, file], { env });
     const output: Buffer[] = [];
     // A file's lines stay together.
     const take = (bytes: Buffer) => (lanes > 1 ? output.push(bytes) : process.stdout.write(bytes));

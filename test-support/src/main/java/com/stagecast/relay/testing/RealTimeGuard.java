@@ -61,7 +61,7 @@ public final class RealTimeGuard implements InvocationInterceptor {
         return context.getTags().contains(RealTime.TAG) ? step.proceed() : withoutRealTime(step);
     }
 
-    static <T> T withoutRealTime(Invocation<T> step) throws Throwable {
+    private static <T> T withoutRealTime(Invocation<T> step) throws Throwable {
         List<Throwable> threadsMade = new ArrayList<>();
         long waitsBefore = waits();
         THREADS_MADE.set(threadsMade);

@@ -8,10 +8,8 @@ import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Timeout;
 import org.junit.platform.engine.TestExecutionResult;
@@ -36,9 +34,7 @@ public final class Watchdog implements TestExecutionListener {
 
     private final Map<TestIdentifier, Long> deadlinesNs = new HashMap<>();
 
-    /** Remembered, because a process stops being a descendant when its parent exits, as the nodes of {@code up} do. */
-    private final Set<ProcessHandle> started = new HashSet<>();
-
+    private final Descendants descendants = new Descendants();
     private boolean watching;
 
     @Override
@@ -46,7 +42,6 @@ public final class Watchdog implements TestExecutionListener {
         deadlinesNs.put(test, deadlineNs(test));
         if (!watching) {
             watching = true;
-            Runtime.getRuntime().addShutdownHook(new Thread(this::endProcesses));
             Thread thread = new Thread(this::watch, "test-watchdog");
             thread.setDaemon(true);
             thread.start();
@@ -62,7 +57,7 @@ public final class Watchdog implements TestExecutionListener {
     private void watch() {
         while (true) {
             LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            noteProcesses();
+            descendants.look();
             haltIfHung();
         }
     }
@@ -73,20 +68,10 @@ public final class Watchdog implements TestExecutionListener {
             if (System.nanoTime() - deadlineNs > 0
                     && deadlinesNs.keySet().stream().noneMatch(other -> isParent(test, other))) {
                 report(test);
-                endProcesses();
+                descendants.end();
                 Runtime.getRuntime().halt(1);
             }
         });
-    }
-
-    private synchronized void noteProcesses() {
-        started.removeIf(process -> !process.isAlive());
-        ProcessHandle.current().descendants().forEach(started::add);
-    }
-
-    private synchronized void endProcesses() {
-        noteProcesses();
-        started.forEach(ProcessHandle::destroyForcibly);
     }
 
     /** Maven buffers {@code System.err}, and a halt would lose what is in the buffer. */
