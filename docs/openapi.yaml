@@ -378,6 +378,14 @@ paths:
           description: The cluster as the answering member sees it.
           content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
         default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: FoundCluster
+      summary: Begin a new cluster's catalog from the cluster file
+      description: It leaves a catalog that exists alone. It is refused if the registry is empty and other nodes have had a catalog.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/cells/{name}:
     parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
@@ -451,6 +459,16 @@ paths:
     delete:
       operationId: RemoveNode
       summary: Remove a node
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes/{name}/fence:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: FenceBroker
+      summary: Have a restore or a recovery stop waiting for a broker
+      description: It is your word that the broker is stopped, and never starts again on its old disk.
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }

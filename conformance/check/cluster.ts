@@ -81,7 +81,14 @@ export class Cluster {
     await mkdir(join(this.dir, "logs"), { recursive: true });
     await writeFile(join(this.dir, "cluster.toml"), `${tables.join("\n\n")}\n`);
     await this.keys(["issue"]);
-    await this.start(this.nodes.map((node) => node.name));
+    await Promise.all([this.start(this.nodes.map((node) => node.name)), this.found()]);
+  }
+
+  private async found(): Promise<void> {
+    await until("the cluster to be founded", async () => {
+      const [status] = await once(this.spawn("found", ["cluster", "found"]), "exit");
+      return status === 0;
+    });
   }
 
   /** Runs `stagecast keys` on the cluster's folder, or on a copy. */

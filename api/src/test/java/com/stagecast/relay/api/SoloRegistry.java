@@ -2,6 +2,7 @@ package com.stagecast.relay.api;
 
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A real registry of one member with its API on a free port. Its log is in memory, and its other nodes never start.
- * A directory that the catalog lacks follows it, since a registry that nobody follows takes no write. */
+ * Only the mesh of one broker follows it, since a registry that nobody follows takes no write. */
 final class SoloRegistry implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
@@ -50,9 +51,10 @@ final class SoloRegistry implements AutoCloseable {
         Provision keys = Provision.of(clusterKey, nodes.getFirst());
         context = new NodeContext(loop, nodes.getFirst(), new Keyring(keys), nodes, new JwksTokens(minter.jwks()));
         registry = loop.start(env -> new Registry(context, state -> new SoloLog(env, state)));
-        Node stranger = node("stranger", Role.DIRECTORY, "elsewhere", Lane.A);
-        Keyring own = new Keyring(Provision.of(clusterKey, stranger));
-        follower.start(env -> new Mesh(new NodeContext(env, stranger, own, nodes, (_, _) -> null), Role.DIRECTORY));
+        Node broker = nodes.get(1);
+        Keyring own = new Keyring(Provision.of(clusterKey, broker));
+        follower.start(env -> new Mesh(new NodeContext(env, broker, own, nodes, (_, _) -> null), Role.BROKER));
+        call(new Write.FoundCluster());
         server = ApiServer.start(context, registry, ANY_PORT, null);
     }
 

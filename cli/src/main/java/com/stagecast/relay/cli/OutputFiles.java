@@ -39,7 +39,7 @@ public final class OutputFiles {
         return file.startsWith("/dev/stdout") || (Files.exists(file) && !Files.isRegularFile(file));
     }
 
-    private static boolean holdsData(Path file) throws IOException {
+    public static boolean holdsData(Path file) throws IOException {
         return !isStream(file) && Files.exists(file) && Files.size(file) > 0;
     }
 }

@@ -10,6 +10,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.keys.FreshClaims;
+import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.server.node.Hooks;
@@ -51,6 +52,7 @@ public final class Rehearsal implements AutoCloseable {
         for (String name : file.names()) {
             nodes.add(RunningNode.start(dir, name, MODEST));
         }
+        Founding.found(dir);
         await(
                 "its nodes",
                 () -> nodes.stream().allMatch(node -> node.whyNotReady().isEmpty()));

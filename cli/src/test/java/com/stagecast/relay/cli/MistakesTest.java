@@ -26,8 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands say to a typo, a forgotten option, or an output that takes nothing. */
 @Timeout(120)
@@ -112,9 +110,24 @@ class MistakesTest {
         assertThat(listenIn("cell-1").err()).contains("in cell cell-1").doesNotContain("That is not");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"records backup", "listen --room final --seconds 0.1 --out"})
-    void aFileThatExistsIsReplacedOnlyOnRequest(String command, @TempDir Path own) throws IOException {
+    @Test
+    void aBackupReplacesNoFileAndGetsADatedNameInAFolder(@TempDir Path own) throws IOException {
+        Path file = Files.writeString(own.resolve("earlier"), "precious");
+
+        assertThat(run("records", "backup", file).err()).contains(file + " exists", "a folder");
+        assertThat(run("records", "backup", file, "--overwrite").status()).isEqualTo(2);
+        assertThat(run("records", "backup", own).status()).isZero();
+        assertThat(run("records", "backup", own).status()).isZero();
+
+        assertThat(file).hasContent("precious");
+        assertThat(own.toFile().list())
+                .filteredOn(name -> name.matches("registry-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aRecordingReplacesAFileOnlyOnRequest(@TempDir Path own) throws IOException {
+        String command = "listen --room final --seconds 0.1 --out";
         Path file = Files.writeString(own.resolve("earlier"), "precious");
         List<Object> words = new ArrayList<>(List.of(command.split(" ")));
         words.add(file);

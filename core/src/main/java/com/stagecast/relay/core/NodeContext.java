@@ -5,6 +5,7 @@ import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Identity;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
  *
  * @param file the nodes of the cluster file as it is now
  * @param heapBytes the most that the node's process may use, for all of its roles
- * @param rememberedVersion of the catalog that the node had before it started, as far as its disk says; or 0
+ * @param syncedVersion the highest catalog version that the node has had and has synced to its disk, in this run or before
  */
 public record NodeContext(
         Env env,
@@ -21,15 +22,19 @@ public record NodeContext(
         Supplier<List<Node>> file,
         Tokens tokens,
         long heapBytes,
-        long rememberedVersion) {
-    /** For a cluster file that does not change. */
+        LongSupplier syncedVersion) {
+    /** For a cluster file that does not change, and a disk that syncs at once and is empty at each start. */
     public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens, long heapBytes) {
-        this(env, self, keys, () -> seeds, tokens, heapBytes, 0);
+        this(env, self, keys, () -> seeds, tokens, heapBytes, env.counters().get("catalog_version")::value);
     }
 
     /** For a role whose memory has no limit. */
     public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens) {
         this(env, self, keys, seeds, tokens, Long.MAX_VALUE);
+    }
+
+    public NodeContext withDisk(LongSupplier synced) {
+        return new NodeContext(env, self, keys, file, tokens, heapBytes, synced);
     }
 
     public List<Node> seeds() {

@@ -106,12 +106,6 @@ final class Proposals implements ReplicatedLog {
     }
 
     @Override
-    public boolean mayHaveLostAll() {
-        Engine engine = running.get();
-        return engine == null || engine.applier.historyStart() == 0;
-    }
-
-    @Override
     public long historyStart() {
         Engine engine = running.get();
         return engine != null && engine.isLed() ? engine.applier.historyStart() : NO_HISTORY;

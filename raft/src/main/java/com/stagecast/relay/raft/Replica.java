@@ -84,15 +84,17 @@ final class Replica {
     }
 
     /** See {@link ReplicatedState#salvage}. The records may be what is wrong, so what cannot be replayed is passed over. */
-    List<byte[]> salvage(Archive replaced) throws IOException, InterruptedException {
+    List<byte[]> salvage(Archive replaced, List<String> fenced) throws IOException, InterruptedException {
         CompletableFuture<List<byte[]>> commands = CompletableFuture.supplyAsync(
-                () -> state.salvage(blank -> {
-                    try {
-                        load(replaced, blank);
-                    } catch (IOException | RuntimeException e) {
-                        LOG.warn("the records that a restore replaces could be read only in part", e);
-                    }
-                }),
+                () -> state.salvage(
+                        blank -> {
+                            try {
+                                load(replaced, blank);
+                            } catch (IOException | RuntimeException e) {
+                                LOG.warn("the records that a restore replaces could be read only in part", e);
+                            }
+                        },
+                        fenced),
                 env::post);
         try {
             return commands.get(SALVAGE_LIMIT_S, TimeUnit.SECONDS);

@@ -245,7 +245,7 @@ final class Turnover {
         List<byte[]> entries = new ArrayList<>(base.entries());
         entries.add(Entry.RECOVERED.with(new Writer().u64(term).toBytes()));
         Archive replaced = backup == null ? Archive.empty(base.group()) : left;
-        replica.salvage(replaced).forEach(command -> entries.add(Entry.COMMAND.with(command)));
+        replica.salvage(replaced, given.fenced()).forEach(command -> entries.add(Entry.COMMAND.with(command)));
         // It lists no members, so the cluster file decides who they are.
         TermIndex start = TermIndex.valueOf(term, startIn(term));
         Archive records = new Archive(

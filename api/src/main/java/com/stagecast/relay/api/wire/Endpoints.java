@@ -55,6 +55,7 @@ public final class Endpoints {
             Endpoint.of("GET /v1/overview", Read.GetOverview.class, Read.Overview.class)
                     .withDefaults(Map.of("search", "", "offset", 0, "limit", 20)),
             Endpoint.of("GET /v1/cluster", Read.GetCluster.class, ClusterInfo.class),
+            Endpoint.of("PUT /v1/cluster", Write.FoundCluster.class, Write.Change.class),
             Endpoint.of("PUT /v1/cells/{name}", Write.PutCell.class, Write.Change.class)
                     .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),
             Endpoint.of("DELETE /v1/cells/{name}", Write.RemoveCell.class, Write.Change.class),
@@ -67,6 +68,7 @@ public final class Endpoints {
                     .withDefaults(Map.of("cell", "", "lane", "a", "spare", false, "region", "", "seats", 0))
                     .withFixed("drain_by_ms", 0),
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
+            Endpoint.of("PUT /v1/nodes/{name}/fence", Write.FenceBroker.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)
                     .withDefaults(Map.of("force", false))
                     .withFixed("target", "node"),

@@ -84,6 +84,24 @@ public final class ClusterCommand {
         }
     }
 
+    @Command(
+            description = "Begin a new cluster's catalog from the cluster file. Run it once, after starting the nodes.")
+    void found(@Mixin Api api) throws IOException {
+        api.run(new Write.FoundCluster());
+    }
+
+    @Command(
+            description = {
+                "Have a restore or a recovery stop waiting for brokers.",
+                "It is your word that they are stopped, and never start again on their old disks."
+            })
+    void fence(@Mixin Api api, @Parameters(arity = "1..*", paramLabel = "BROKER") List<String> names)
+            throws IOException {
+        for (String name : names) {
+            api.run(new Write.FenceBroker(name));
+        }
+    }
+
     @Command(name = "add-node", description = "Add nodes as the cluster file describes them, or update them from it.")
     void addNode(@Mixin Api api, @Parameters(arity = "1..*", paramLabel = "NODE") List<String> names)
             throws IOException {

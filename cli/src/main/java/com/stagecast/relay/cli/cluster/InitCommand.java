@@ -103,6 +103,8 @@ public final class InitCommand implements Callable<Integer> {
 
                   rsync -a --files-from=%1$s/install/HOST/files %1$s root@HOST:/var/lib/stagecast
                   ssh root@HOST sh /var/lib/stagecast/install/install.sh HOST
+                Once all hosts run, found the cluster:
+                  stagecast cluster found --dir %1$s
 
                 Prometheus gets nothing from a node until cluster.toml gives it a metrics_address.
                 Clients connect to %2$s

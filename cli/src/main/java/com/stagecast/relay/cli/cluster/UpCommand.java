@@ -16,6 +16,7 @@ import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.server.local.LocalNode;
+import com.stagecast.relay.server.node.CatalogMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -123,6 +124,7 @@ public final class UpCommand implements Callable<Integer> {
                 spec.commandLine().getErr().println(name + " had ended. Its log's last line: " + nodes.lastWords(name));
             }
         }
+        boolean isNew = file.names().stream().noneMatch(name -> CatalogMemory.existsIn(dir.data(name)));
         if (!missing.isEmpty()) {
             spec.commandLine().getErr().println("Starting " + String.join(", ", missing) + "...");
         }
@@ -130,6 +132,9 @@ public final class UpCommand implements Callable<Integer> {
             for (String name : missing) {
                 // In a session of its own, so that it outlives the terminal.
                 nodes.start(name, Jvm.LIGHT.running(LocalNode.class).under(List.of("setsid")));
+            }
+            if (isNew) {
+                nodes.found();
             }
             List<String> unlisted = unlisted(dir, nodes.awaitAny(file.nodes(Role.REGISTRY), READY_WITHIN));
             nodes.awaitReady(READY_WITHIN, unlisted);

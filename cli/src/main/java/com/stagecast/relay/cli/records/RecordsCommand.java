@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Spec;
 @Command(name = "records", description = "Look after the replicated records of the registry or of a cell's directory.")
 public final class RecordsCommand {
     private static final String ROW = "%-20s %-12s %-8s %14s %30s  %s%n";
+    private static final DateTimeFormatter DATE =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -101,18 +105,23 @@ public final class RecordsCommand {
         }
     }
 
-    @Command(description = "Save all that a running group has acknowledged.")
+    @Command(description = "Save all that a running group has acknowledged. It never replaces a file.")
     void backup(
             @Mixin Target target,
-            @Option(names = "--overwrite", description = OutputFiles.OVERWRITE_HELP) boolean overwrite,
-            @Parameters(paramLabel = "FILE") Path file)
+            @Parameters(
+                            paramLabel = "PATH",
+                            description = "A folder, which gets a dated file; or a new file, or a pipe.")
+                    Path path)
             throws IOException {
-        OutputFiles.requireFree(file, overwrite);
+        Path file = Files.isDirectory(path)
+                ? path.resolve(target.group().name().replace('/', '-') + "-" + DATE.format(Instant.now()) + ".backup")
+                : path;
+        requireNew(file);
         byte[] backup;
         try (GroupAdmin admin = target.connect()) {
             backup = admin.backup().toBytes();
         }
-        OutputFiles.requireFree(file, overwrite);
+        requireNew(file);
         String done = target.group().name() + " in " + file + " (" + backup.length + " bytes).";
         if (OutputFiles.isStream(file)) {
             Files.write(file, backup, StandardOpenOption.APPEND);
@@ -123,9 +132,19 @@ public final class RecordsCommand {
         }
     }
 
+    /** A group that was put back from an image cannot know it, so its backup must not take the place of a better one. */
+    private static void requireNew(Path file) throws IOException {
+        if (OutputFiles.holdsData(file)) {
+            throw new IllegalArgumentException(
+                    file + " exists, and a backup replaces nothing. Name a new file, or a folder to get a dated one");
+        }
+        OutputFiles.requireFree(file, false);
+    }
+
     @Command(description = "Put a group back to a backup, losing all that came after. Stop every member first.")
     void restore(
             @Mixin Target target,
+            @Mixin FencedOption fenced,
             @Option(
                             names = "--node",
                             required = true,
@@ -147,7 +166,7 @@ public final class RecordsCommand {
                     file + " was made by another cluster, or by this one under a key that it "
                             + "no longer has. If it is the backup that you want, add --other-keys");
         }
-        target.change(node, records -> Reseed.restore(records, target.group(), backup));
+        target.change(node, records -> Reseed.restore(records, target.group(), backup, fenced.brokers(target)));
         if (empty) {
             ordered(target, node, "begin again with no records.");
         } else if (origin.takenMs() == 0) {
@@ -174,6 +193,7 @@ public final class RecordsCommand {
     @Command(description = "Go on from the survivors, losing what only the others had. Stop every member first.")
     void recover(
             @Mixin Target target,
+            @Mixin FencedOption fenced,
             @Option(
                             names = "--node",
                             required = true,
@@ -183,7 +203,7 @@ public final class RecordsCommand {
             @Option(names = "--accept-loss", description = "Go on although that survivor's own log is not whole.")
                     boolean acceptLoss)
             throws IOException {
-        target.change(node, records -> Reseed.recover(records, target.group(), acceptLoss));
+        target.change(node, records -> Reseed.recover(records, target.group(), acceptLoss, fenced.brokers(target)));
         ordered(target, node, "go on from the longest log among them, and lose what only the others had.");
     }
 
@@ -195,6 +215,8 @@ public final class RecordsCommand {
                                 + node + " first.");
         if (target.group().role() == Role.REGISTRY) {
             out().println("Every room's floor will then be free. Give each back with 'stagecast floor grant'.");
+            out().println(
+                            "Grants wait until every broker has answered or is fenced. 'stagecast records status' names those that have not.");
         }
     }
 

@@ -102,6 +102,8 @@ public final class RequestChecks {
             }
             case Write.CancelDrain w -> new Write.CancelDrain(w.target(), target(w.target(), w.name()));
             case Write.PutWebhook w -> new Write.PutWebhook(webhook(w.name()), url(w.url()));
+            case Write.FoundCluster w -> w;
+            case Write.FenceBroker w -> new Write.FenceBroker(Names.node(w.name()));
             case Write.RemoveWebhook w -> new Write.RemoveWebhook(webhook(w.name()));
         };
     }

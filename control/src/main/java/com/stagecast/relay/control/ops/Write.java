@@ -86,6 +86,12 @@ public sealed interface Write<A> extends Request<A> {
 
     record RemoveWebhook(String name) implements Write<Change> {}
 
+    /** Begins a new cluster's catalog from the cluster file. Nothing else does, and it leaves a catalog that exists alone. */
+    record FoundCluster() implements Write<Change> {}
+
+    /** The operator's word that a broker which a restore awaits is stopped, and never starts again on its old disk. */
+    record FenceBroker(String name) implements Write<Change> {}
+
     /** What can be drained. */
     enum Target {
         NODE,

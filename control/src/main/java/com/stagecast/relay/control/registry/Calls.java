@@ -61,6 +61,9 @@ final class Calls {
         /** The version is that of this member's catalog, by which the write was judged. */
         void offer(Command command, long version);
 
+        /** Whether a command that this member has applied takes effect in the running cluster. */
+        boolean mayAcknowledge(Command command);
+
         /** Why a command that was offered may not have been applied. */
         String whyNot(Command command);
     }
@@ -253,7 +256,8 @@ final class Calls {
             case Write.CreateRoom _
             when state.fences().holdUp(room, room.id()) -> atBarrier.add(new AtBarrier(call, room, room.id()));
             case Write.GrantFloor _, Write.RevokeFloor _
-            when floor.pending() -> atBarrier.add(new AtBarrier(call, room, floor.grant()));
+            when floor.pending() || state.restoreBarrier().isUp() ->
+                atBarrier.add(new AtBarrier(call, room, floor.grant()));
             default -> finish(call, new Answer.Ok<>(RoomInfo.of(room)));
         }
     }
@@ -272,6 +276,9 @@ final class Calls {
      * has, since their votes then tell the brokers. Before that, losing the registry would leave the new holder unheard.
      */
     void onProgress() {
+        if (state.restoreBarrier().isUp()) {
+            return;
+        }
         endedNames.onProgress(() -> Math.min(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B)));
         if (atBarrier.isEmpty()) {
             return;
@@ -319,13 +326,16 @@ final class Calls {
                             "the room is made, but its name may still mean the last"))
                     .forEach(each -> answerOnceItHolds(each.call(), each.room()));
             atBarrier.removeIf(waiting -> expires(
-                    waiting.call,
-                    now,
-                    Problem.BARRIER_PENDING,
-                    "the change is committed, but too few cells or brokers have confirmed it"));
+                    waiting.call, now, Problem.BARRIER_PENDING, "the change is committed, but " + whatBarriersAwait()));
             unapplied.values().stream().filter(call -> now >= call.offerAtNs).forEach(this::offer);
         }
         return checkAtNs;
+    }
+
+    private String whatBarriersAwait() {
+        return state.restoreBarrier().isUp()
+                ? "the registry " + state.restoreBarrier().trouble()
+                : "too few cells or brokers have confirmed it";
     }
 
     private void open(Open call) {
@@ -353,6 +363,9 @@ final class Calls {
 
     /** Later, since a caller may call again from its callback, and we may be in the middle of a log entry. */
     private void finish(Open call, Answer<Object> answer) {
-        env.post(() -> call.done.accept(answer));
+        Answer<Object> given = answer instanceof Answer.Failed<Object> || leader.mayAcknowledge(call.command)
+                ? answer
+                : new Answer.Failed<>(Problem.UNAVAILABLE, leader.whyNot(call.command));
+        env.post(() -> call.done.accept(given));
     }
 }

@@ -27,7 +27,7 @@ import java.util.Objects;
 final class Confirmation {
     private static final long LEASE_WAIT_NS =
             Timing.BROKER_LEASE_NS + Timing.BROKER_LEASE_NS / Timing.DRIFT_DIVISOR + Timing.CLOCK_MARGIN_NS;
-    private static final long QUIET_NS = Timing.MAX_AGE_NS + Timing.CLOCK_MARGIN_NS;
+    static final long QUIET_NS = Timing.MAX_AGE_NS + Timing.CLOCK_MARGIN_NS;
     private static final long FIRST_RETRY_NS = 25 * Timing.MS;
     private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;

@@ -1,112 +1,110 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a leader from taking writes that the running nodes would never get, because they have the catalog of another history.
- * Records that were lost, put back, or replaced on other hosts look like any others, so it goes by the nodes' word. To begin a
- * catalog it must have that word, and silence is none. To stop one, a cell's is not enough. To take a write it must hear some node that will get it.
+ * Whether the running cluster follows this registry. Records that were wiped, put back from an image or replaced on other hosts
+ * look like any others, so a member goes by the catalog versions that the other nodes have had.
+ *
+ * <p>A write is acknowledged only on the word of a broker, because a restore ends only when every broker has left the old history or is fenced. In
+ * case a fenced broker comes back with the old registry all the same, a member that starts also needs half of the cells, once.
+ * One silent cell never stops it.
  */
 final class Lineage {
-    /** A leader is also behind for the moment in which a follower has applied an entry first. */
-    private static final long REPORT_AFTER_NS = Timing.SECOND;
-
-    /** Outlasts that moment too. */
-    private static final long WITNESSED_FOR_NS = Timing.SECOND;
+    /** Outlasts the moment in which another member has applied an entry first, and has passed it on. */
+    private static final long LAG_NS = Timing.SECOND;
 
     private final NodeContext context;
     private final Mesh mesh;
-    private final ReplicatedLog log;
+    private final Catalog catalog;
     private long behindSinceNs = Long.MAX_VALUE;
-    private long witnessedUntilNs = Long.MIN_VALUE;
+    private long brokerFollowsUntilNs = Long.MIN_VALUE;
+    private long directoryFollowsUntilNs = Long.MIN_VALUE;
+    private boolean cellsHaveFollowed;
 
-    Lineage(NodeContext context, Mesh mesh, ReplicatedLog log) {
+    Lineage(NodeContext context, Mesh mesh) {
         this.context = context;
         this.mesh = mesh;
-        this.log = log;
+        this.catalog = mesh.catalog();
     }
 
-    /** Returns whether this member must log nothing, and tells the operator why. */
-    boolean holdsUp() {
-        boolean blank = mesh.catalog().version() == 0;
-        // A catalog that an operator has had begun afresh starts beyond every version that a node can have.
-        boolean inDoubt = log.isLeader() && (!blank || log.mayHaveLostAll());
-        boolean behind = inDoubt && isBehind(blank);
-        long nowNs = context.env().nowNs();
-        if (vouches(Role.BROKER) || vouches(Role.DIRECTORY)) {
-            witnessedUntilNs = nowNs + WITNESSED_FOR_NS;
+    void onTick(long nowNs, boolean leading) {
+        if (followers(Role.BROKER).anyMatch(broker -> isKnown(broker.node()))) {
+            brokerFollowsUntilNs = nowNs + LAG_NS;
         }
-        if (blank && log.lacksFounder() && !isBehind(true) && awaited().isEmpty()) {
-            log.letFound();
+        if (followers(Role.DIRECTORY).findAny().isPresent()) {
+            directoryFollowsUntilNs = nowNs + LAG_NS;
         }
-        behindSinceNs = behind ? Math.min(behindSinceNs, nowNs) : Long.MAX_VALUE;
-        boolean awaitsRestore = behind && (blank || nowNs - behindSinceNs > REPORT_AFTER_NS);
-        context.env().counters().get("registry_awaits_restore").set(awaitsRestore ? 1 : 0);
-        List<String> awaited = blank && inDoubt ? awaited() : List.of();
-        if (awaitsRestore) {
-            log.report(
-                    "lacks records that other nodes have had: use `stagecast records restore` or `recover`, or stop it if that has been done on other hosts");
-        } else if (!awaited.isEmpty()) {
-            log.report("has no records, and begins none until most brokers and most cells have answered. Start "
-                    + String.join(", ", awaited));
-        } else {
-            log.report("");
+        cellsHaveFollowed = cellsHaveFollowed || silentCells().size() <= Math.max(1, cells().count() / 2);
+        behindSinceNs = leading && isBehind() ? Math.min(behindSinceNs, nowNs) : Long.MAX_VALUE;
+        context.env().counters().get("registry_awaits_restore").set(awaitsRestore() ? 1 : 0);
+    }
+
+    /** Whether other nodes have had a later catalog. One cell could lie about that, so its word stops only a founding. */
+    boolean isBehind() {
+        Role others = catalog.version() == 0 ? Role.DIRECTORY : Role.REGISTRY;
+        return Math.max(mesh.highestVersion(Role.BROKER), mesh.highestVersion(others)) > catalog.version();
+    }
+
+    /** Whether a write is worth logging. A revocation still cuts its speaker if it can get to the brokers only through a cell. */
+    boolean isFollowedByAnybody() {
+        return isFollowedByABroker() || context.env().nowNs() < directoryFollowsUntilNs;
+    }
+
+    boolean isFollowedByABroker() {
+        return context.env().nowNs() < brokerFollowsUntilNs;
+    }
+
+    boolean isFollowed() {
+        return isFollowedByABroker() && cellsHaveFollowed;
+    }
+
+    /** What an operator must do about this member's records, to follow its name in a sentence; or the empty text. */
+    String trouble() {
+        if (awaitsRestore()) {
+            return "lacks records that other nodes have had: use `stagecast records restore` or `recover`, or stop it if that has been done on other hosts";
         }
-        return behind || !awaited.isEmpty();
+        return catalog.version() == 0
+                ? "has no records. For a new cluster, run `stagecast cluster found`. Otherwise start the other members, or restore a backup"
+                : "";
     }
 
-    /** A registry that no broker and no cell dials may be one that they have left for its successor. */
-    boolean isWitnessed() {
-        return context.env().nowNs() < witnessedUntilNs;
+    /** For a caller whose write was not taken. */
+    String whyNotFollowed() {
+        return isFollowedByABroker()
+                ? "fewer than half of the cells have followed this registry since it started. Start or remove "
+                        + String.join(", ", silentCells()) + ", or stop the registry if it has been replaced"
+                : "no broker follows this registry. Start one, or stop the registry if it has been replaced";
     }
 
-    private boolean vouches(Role role) {
-        return mesh.links(role).stream()
-                .anyMatch(link -> link.vouchesFor(mesh.catalog().version()));
+    private boolean awaitsRestore() {
+        return behindSinceNs != Long.MAX_VALUE
+                && (catalog.version() == 0 || context.env().nowNs() - behindSinceNs > LAG_NS);
     }
 
-    private boolean isBehind(boolean blank) {
-        return isAhead(Role.BROKER) || isAhead(blank ? Role.DIRECTORY : Role.REGISTRY);
+    private Stream<Link> followers(Role role) {
+        return mesh.links(role).stream().filter(link -> link.vouchesFor(catalog.version()));
     }
 
-    private List<String> awaited() {
-        return Stream.concat(awaited(Role.BROKER, Node::name), awaited(Role.DIRECTORY, Node::cell))
-                .toList();
+    private boolean isKnown(String node) {
+        return catalog.node(node) != null
+                || context.seeds().stream().anyMatch(seed -> seed.name().equals(node));
     }
 
-    private boolean isAhead(Role role) {
-        return mesh.highestVersion(role) > mesh.catalog().version();
+    private Stream<String> cells() {
+        return catalog.nodes(Role.DIRECTORY).stream().map(Node::cell).distinct();
     }
 
-    /** The witnesses that are silent, unless most have spoken. */
-    private Stream<String> awaited(Role role, Function<Node, String> witness) {
-        List<Node> nodes = context.seeds().stream()
-                .filter(node -> node.has(role) && !(role == Role.BROKER && node.spare()))
-                .toList();
-        List<String> heard = nodes.stream()
-                .filter(node -> hasNoCatalog(mesh.link(node.name(), role)))
-                .map(witness)
-                .distinct()
-                .toList();
-        List<String> silent = nodes.stream()
-                .map(witness)
-                .distinct()
-                .filter(name -> !heard.contains(name))
-                .toList();
-        return heard.size() > silent.size() ? Stream.empty() : silent.stream();
-    }
-
-    private static boolean hasNoCatalog(@Nullable Link link) {
-        return link != null && link.vouchesFor(0);
+    private List<String> silentCells() {
+        List<String> following = followers(Role.DIRECTORY).map(Link::cell).toList();
+        return cells().filter(cell -> !following.contains(cell)).toList();
     }
 }

@@ -2,7 +2,6 @@ package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -70,8 +69,7 @@ final class Proposer {
             waiting.clear();
             return Long.MAX_VALUE;
         }
-        boolean due = !waiting.isEmpty() || (catalog.version() == 0 && entriesInFlight == 0);
-        if (!due || entriesInFlight == MAX_ENTRIES_IN_FLIGHT) {
+        if (waiting.isEmpty() || entriesInFlight == MAX_ENTRIES_IN_FLIGHT) {
             return Long.MAX_VALUE;
         }
         if (now >= submitAtNs) {
@@ -103,10 +101,6 @@ final class Proposer {
 
     private void submit() {
         List<Command> batch = new ArrayList<>();
-        if (catalog.version() == 0) {
-            batch.add(Command.Found.at(context.env().wallMs()));
-            batch.add(new Command.Seed(FirstCatalog.of(context.seeds())));
-        }
         while (!waiting.isEmpty() && batch.size() < MAX_PER_ENTRY) {
             batch.add(waiting.removeFirst());
         }

@@ -11,10 +11,12 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
@@ -36,11 +38,13 @@ import java.util.function.Consumer;
  * the catalog. The leader also grants leases, runs barriers and replaces brokers. No audio passes through it.
  */
 public final class Registry implements Machine, Operations {
+    private final NodeContext context;
     private final Env env;
     private final Mesh mesh;
     private final RegistryState state;
     private final ReplicatedLog log;
     private final Lineage lineage;
+    private final RestoreWatch restoreWatch;
     private final Proposer proposer;
     private final Calls calls;
     private final RoomShares shares;
@@ -70,11 +74,13 @@ public final class Registry implements Machine, Operations {
     }
 
     public Registry(NodeContext context, ReplicatedLog.Opener opener) {
+        this.context = context;
         env = context.env();
         mesh = new Mesh(context, Role.REGISTRY);
         state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
-        lineage = new Lineage(context, mesh, log);
+        lineage = new Lineage(context, mesh);
+        restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
@@ -167,6 +173,11 @@ public final class Registry implements Machine, Operations {
         long takenNs = env.nowNs();
         try {
             switch (RequestChecks.checked(requestId, request)) {
+                case Write.FoundCluster _
+                when state.isBlank() && lineage.isBehind() ->
+                    throw new RefusedException(
+                            Problem.CONFLICT,
+                            "this cluster is not new: its nodes have had a catalog. If the registry has lost it, use `stagecast records restore`");
                 case Write<?> write -> writes.write(requestId, write, answer);
                 case Read<?> read -> calls.catchUp(caughtUp -> read(read, takenNs, caughtUp, answer));
             }
@@ -183,8 +194,10 @@ public final class Registry implements Machine, Operations {
     @Override
     public long onTick() {
         long now = env.nowNs();
-        boolean heldUp = lineage.holdsUp();
-        if (heldUp && catalog().version() == 0) {
+        lineage.onTick(now, log.isLeader());
+        String trouble = lineage.trouble();
+        log.report(trouble.isEmpty() ? state.restoreBarrier().trouble() : trouble);
+        if (state.isBlank()) {
             return Math.min(mesh.onTick(), calls.onTick(now));
         }
         noticeLeader();
@@ -197,13 +210,22 @@ public final class Registry implements Machine, Operations {
             next = Math.min(next, leases.onTick(now));
         }
         next = Math.min(next, tend(now));
-        next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
-        return heldUp ? next : Math.min(next, proposer.onTick(now));
+        if (!state.restoreBarrier().isUp()) {
+            next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
+        }
+        return leading && lineage.isBehind() ? next : Math.min(next, proposer.onTick(now));
     }
 
     private long tend(long now) {
         if (now >= tendAtNs) {
             tendAtNs = now + BrokerWatch.PROBE_INTERVAL_NS / 2;
+            if (state.restoreBarrier().isUp()) {
+                if (leading) {
+                    restoreWatch.tend(now, proposer);
+                    foundings.tend(proposer);
+                }
+                return tendAtNs;
+            }
             warden.tend(leading);
             voters.forgetTheDeparted();
             if (leading) {
@@ -239,17 +261,41 @@ public final class Registry implements Machine, Operations {
         }
     }
 
-    /** A node may be added regardless, since a member that the catalog lacks is dialled by nobody until then. */
+    /** It needs no follower, since nobody dials a member that the catalog lacks. */
+    private static boolean addsMember(Command command) {
+        return command instanceof Command.Call call
+                && call.write() instanceof Write.PutNode(Node node)
+                && node.has(Role.REGISTRY);
+    }
+
     private boolean lacksWitness(Command command) {
-        boolean addsNode = command instanceof Command.Call call && call.write() instanceof Write.PutNode;
-        return !(command instanceof Command.Mark) && !addsNode && !lineage.isWitnessed();
+        return !(command instanceof Command.Mark) && !addsMember(command) && !lineage.isFollowedByAnybody();
+    }
+
+    /** Whether it is an operator's call to begin the catalog, and there is none yet. */
+    private boolean founds(Command command) {
+        return state.isBlank() && command instanceof Command.Call call && call.write() instanceof Write.FoundCluster;
+    }
+
+    /** The call itself is offered again, and is answered like any other once the catalog exists. */
+    private void found() {
+        if (lineage.isBehind() || !lineage.isFollowed()) {
+            return;
+        }
+        if (log.lacksFounder()) {
+            log.letFound();
+        } else if (log.isLeader()) {
+            log.submit(Command.toLogEntry(FirstCatalog.commands(context.seeds(), env.wallMs())), _ -> {});
+        }
     }
 
     private void onProposal(Link from, Reader in) {
         if (from.role() != Role.REGISTRY || !(Command.read(in) instanceof Command.Awaited command)) {
             throw new MalformedException("only members propose, and only for their callers");
         }
-        if (leading) {
+        if (founds(command)) {
+            found();
+        } else if (leading) {
             proposer.announceCommits();
             admit(command, in.varint());
         }
@@ -304,19 +350,38 @@ public final class Registry implements Machine, Operations {
         @Override
         public void offer(Command command, long version) {
             Link link = mesh.link(leader, Role.REGISTRY);
-            if (leading) {
+            if (founds(command)) {
+                // An empty group may have no leader until each member has been told.
+                mesh.links(Role.REGISTRY).forEach(member -> forward(command, version, member));
+                found();
+            } else if (leading) {
                 admit(command, version);
             } else if (link != null) {
-                Command.write(out.clear().choice(Topic.PROPOSAL), command);
-                link.send(out.varint(version));
+                forward(command, version, link);
             }
+        }
+
+        private void forward(Command command, long version, Link member) {
+            Command.write(out.clear().choice(Topic.PROPOSAL), command);
+            member.send(out.varint(version));
+        }
+
+        @Override
+        public boolean mayAcknowledge(Command command) {
+            // These two are the way on when most cells are gone for good.
+            boolean needsNoCells = command instanceof Command.Call call
+                    && (call.write() instanceof Write.RemoveCell || call.write() instanceof Write.FenceBroker);
+            return command instanceof Command.Mark
+                    || addsMember(command)
+                    || (needsNoCells ? lineage.isFollowedByABroker() : lineage.isFollowed());
         }
 
         @Override
         public String whyNot(Command command) {
-            return lacksWitness(command)
-                    ? "no broker and no directory follows this registry. Start one, or stop it if it has been replaced"
-                    : "no majority of the registry answered in time";
+            if (state.isBlank() && !founds(command)) {
+                return "this member of the registry " + lineage.trouble();
+            }
+            return !mayAcknowledge(command) ? lineage.whyNotFollowed() : "no majority of the registry answered in time";
         }
     }
 

@@ -23,7 +23,6 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -137,32 +136,34 @@ class EnrolmentTest {
         start(file(1), List.of());
         world.runFor(30 * SECOND);
         assertThat(registries.get("core-1").catalog().version()).isZero();
-        assertThat(group.get("core-1").trouble).endsWith("Start broker");
+        assertThat(group.get("core-1").trouble).contains("cluster found");
 
         world.setNetwork((_, _, _, arrive) -> arrive.accept(100_000));
         world.runFor(5 * SECOND);
         assertThat(registries.get("core-1").catalog().version()).isZero();
-        assertThat(group.get("core-1").trouble).contains("records restore");
+        assertThat(group.get("core-1").trouble).contains("lacks records", "records restore");
+        assertThat(call("core-1", new Write.FoundCluster()).toString()).contains("CONFLICT", "records restore");
+        assertThat(registries.get("core-1").catalog().version()).isZero();
     }
 
-    @Test
-    void aNewRegistryBeginsItsCatalogOnceMostBrokersHaveNone() {
-        List<Node> file = file(1);
-        file.addAll(List.of(node("second", 10, Role.BROKER), node("third", 11, Role.BROKER)));
-        start(file, List.of());
-        startBroker(file);
-        world.runFor(5 * SECOND);
+    @ParameterizedTest
+    @ValueSource(strings = {"core-1", "core-2"})
+    void aNewRegistryAcknowledgesNothingUntilAnyMemberIsToldToFoundTheCluster(String asked) {
+        start(file(1, 2, 3), List.of());
+        Mesh broker = startBroker(file(1, 2, 3));
+        world.runFor(30 * SECOND);
+        assertThat(call(asked, new Write.PutCell("next", 100)).toString()).contains("UNAVAILABLE", "cluster found");
         assertThat(registries.get("core-1").catalog().version()).isZero();
 
-        startBroker(file.getLast(), file);
-        world.runFor(5 * SECOND);
-        assertThat(registries.get("core-1").catalog().version()).isPositive();
+        assertThat(call(asked, new Write.FoundCluster())).isInstanceOf(Answer.Ok.class);
+        assertThat(call(asked, new Write.PutCell("next", 100))).isInstanceOf(Answer.Ok.class);
+        assertThat(call(asked, new Write.FoundCluster())).isInstanceOf(Answer.Ok.class);
+
+        assertThat(broker.catalog().cell("next")).isNotNull();
         assertThat(group.get("core-1").trouble).isEmpty();
     }
 
-    /** The registry cannot tell this from {@link #aNewRegistryBeginsItsCatalogOnceMostBrokersHaveNone}. */
     @Test
-    @KnownIssue("a second catalog")
     void beginsNoCatalogBesideAMinorityThatKeptRunningAndIsCutOff() {
         List<Node> file = file(1);
         List<Node> restarted = List.of(node("second", 10, Role.BROKER), node("third", 11, Role.BROKER));
@@ -202,10 +203,44 @@ class EnrolmentTest {
                 .isInstanceOf(Answer.Failed.class);
     }
 
-    /** All that it sees is what the part of a cluster sees that is left after a power cut. */
+    /** Its broker was declared fenced, and has come back all the same. */
     @Test
-    @KnownIssue("a write that no running node will get")
-    void norDoesOneThatComesBackWithABrokerOfItsOwn() {
+    void aRegistryThatStartsTakesNoWriteUntilHalfOfItsCellsFollowIt() {
+        List<Node> file = file(1);
+        for (int cell = 1; cell <= 3; cell++) {
+            String name = "cell-" + cell;
+            file.add(new Node(
+                    name, List.of(Role.DIRECTORY), name, Lane.A, false, "", name, Address.ipv4(20 + cell, 7000), 0, 0));
+        }
+        start(file, file);
+        startBroker(file);
+        NodeContext directory = context(file.getLast(), file);
+        ((SimProcess) directory.env()).run(new Mesh(directory, Role.DIRECTORY));
+        world.runFor(5 * SECOND);
+        Write<?> write = new Write.PutWebhook("audit", "https://example.com/");
+        assertThat(call("core-1", write).toString()).contains("UNAVAILABLE", "cell-1, cell-2");
+
+        assertThat(call("core-1", new Write.RemoveCell("cell-1"))).isInstanceOf(Answer.Ok.class);
+
+        assertThat(call("core-1", write)).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void aReplacedRegistryTakesNoWriteOnTheWordOfCellsAlone() {
+        List<Node> file = file(1);
+        file.add(new Node(
+                "east", List.of(Role.DIRECTORY), "east", Lane.A, false, "", "east", Address.ipv4(20, 7000), 0, 0));
+        start(file, file);
+        NodeContext directory = context(file.getLast(), file);
+        ((SimProcess) directory.env()).run(new Mesh(directory, Role.DIRECTORY));
+        world.runFor(5 * SECOND);
+
+        assertThat(call("core-1", new Write.PutCell("next", 100)).toString())
+                .contains("UNAVAILABLE", "no broker follows");
+    }
+
+    @Test
+    void aReplacedRegistryTakesNoWriteOnTheWordOfABrokerThatNoRestoreCouldKnowOf() {
         startBroker(node("old-broker", 10, Role.BROKER), file(1));
 
         assertThat(writeAtTheOldRegistry(BROKER, file(7)))
@@ -221,10 +256,12 @@ class EnrolmentTest {
         mesh.feed().restore(1L << 50, FirstCatalog.of(restored));
         start(file(1), file(1));
         world.runFor(5 * SECOND);
+        return call("core-1", new Write.PutCell("next", 100));
+    }
+
+    private Answer<?> call(String member, Write<?> write) {
         List<Answer<?>> answers = new ArrayList<>();
-        group.get("core-1")
-                .env
-                .post(() -> registries.get("core-1").call("", new Write.PutCell("next", 100), answers::add));
+        group.get(member).env.post(() -> registries.get(member).call("", write, answers::add));
         world.runFor(5 * SECOND);
         return answers.getFirst();
     }
@@ -240,8 +277,8 @@ class EnrolmentTest {
         leader = "";
         start(file(1), List.of());
         Member emptied = group.get("core-1");
-        emptied.begunAfresh = true;
         emptied.state.onRecovered(emptied.env.wallMs());
+        emptied.state.salvage(_ -> {}, List.of()).forEach(emptied.state::apply);
         world.runFor(5 * SECOND);
         leader = "core-1";
         world.runFor(5 * SECOND);
@@ -332,7 +369,6 @@ class EnrolmentTest {
         final Env env;
         final ReplicatedState state;
         String trouble = "";
-        boolean begunAfresh;
 
         Member(String name, Env env, ReplicatedState state) {
             this.name = name;
@@ -349,11 +385,6 @@ class EnrolmentTest {
         @Override
         public boolean isLeader() {
             return name.equals(leader);
-        }
-
-        @Override
-        public boolean mayHaveLostAll() {
-            return !begunAfresh;
         }
 
         @Override

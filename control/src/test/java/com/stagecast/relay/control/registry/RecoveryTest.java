@@ -4,12 +4,13 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.state.FormerVoters;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -28,14 +29,14 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,16 +44,20 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** A registry of one member that is recovered or restored, while of its two cells only one runs. */
+/** A registry of one member that is recovered or restored, while of its two cells only one runs. Lane B's broker runs too. */
 class RecoveryTest {
     private static final Node REGISTRY = node(1, Role.REGISTRY, "", Lane.A);
     private static final Node EAST = node(2, Role.DIRECTORY, "east", Lane.A);
     private static final Node BROKER = node(3, Role.BROKER, "", Lane.A);
     private static final Node BRIDGE = node(4, Role.BRIDGE, "east", Lane.A);
-    private static final List<Node> NODES = List.of(
-            REGISTRY, EAST, BROKER, BRIDGE, node(5, Role.BROKER, "", Lane.B), node(6, Role.DIRECTORY, "west", Lane.A));
+    private static final Node OTHER_BROKER = node(5, Role.BROKER, "", Lane.B);
+    private static final Node SPARE =
+            new Node("spare", List.of(Role.BROKER), "", Lane.A, true, "", "spare", Address.ipv4(9, 7000), 0, 0);
+    private static final List<Node> NODES =
+            List.of(REGISTRY, EAST, BROKER, BRIDGE, OTHER_BROKER, node(6, Role.DIRECTORY, "west", Lane.A));
     private static final List<Node> NEWER =
             List.of(node(7, Role.BRIDGE, "north", Lane.A), node(8, Role.BRIDGE, "south", Lane.A));
 
@@ -60,6 +65,7 @@ class RecoveryTest {
     private final SigningKey clusterKey = SigningKey.generate(world.random());
     private final NodeContext member = context(REGISTRY);
     private final NodeContext directory = context(EAST);
+    private final NodeContext otherBroker = context(OTHER_BROKER);
     private final Mesh east = run(directory);
     private RegistryState state;
     private Registry registry;
@@ -73,6 +79,7 @@ class RecoveryTest {
         });
         ((SimProcess) member.env()).run(registry);
         east.on(Topic.FENCE, (_, _) -> {});
+        run(otherBroker);
         world.runFor(2 * SECOND);
     }
 
@@ -82,6 +89,7 @@ class RecoveryTest {
         ByteArrayOutputStream backup = new ByteArrayOutputStream();
         state.snapshot().writeTo(backup);
         write(new Write.RemoveParticipant("final", "troll"));
+        ((SimProcess) otherBroker.env()).kill();
 
         state.restore(new ByteArrayInputStream(backup.toByteArray()));
         state.onRecovered(member.env().wallMs());
@@ -99,6 +107,7 @@ class RecoveryTest {
         write(new Write.CreateRoom("final"));
         byte[] right = snapshot();
         write(new Write.RemoveParticipant("final", "troll"));
+        ((SimProcess) otherBroker.env()).kill();
 
         for (byte[] backup : List.of(wrong, right)) {
             state.restore(new ByteArrayInputStream(backup));
@@ -139,13 +148,16 @@ class RecoveryTest {
         write(new Write.CreateRoom("final"));
         byte[] right = snapshot();
         write(new Write.RemoveParticipant("final", "troll"));
+        ((SimProcess) otherBroker.env()).kill();
         write(new Write.RemoveParticipant("again", "spammer"));
 
         for (byte[] backup : List.of(wrong, wrong, right)) {
             byte[] present = snapshot();
             state.restore(new ByteArrayInputStream(backup));
-            state.salvage(replaced -> assertThatNoException()
-                            .isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present))))
+            state.salvage(
+                            replaced -> assertThatNoException()
+                                    .isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present))),
+                            List.of())
                     .forEach(state::apply);
         }
 
@@ -160,6 +172,7 @@ class RecoveryTest {
         write(new Write.CreateRoom("final"));
         byte[] backup = snapshot();
         write(new Write.RemoveParticipant("final", "troll"));
+        ((SimProcess) otherBroker.env()).kill();
 
         for (int round = 0; round < 2; round++) {
             apply(new Write.EndRoom("final"));
@@ -187,204 +200,108 @@ class RecoveryTest {
         assertThat(page.events()).extracting(Event::room).containsExactly("final", "new");
     }
 
-    /** The two are a majority, and may be carrying on with a broker beyond a cut. */
+    /** What may have happened between the backup and the restore. */
+    enum Change {
+        NOTHING,
+        ROOM_MADE,
+        ROOM_MADE_AND_ENDED,
+        CELLS_ADDED,
+        CELLS_ONLY_PLANNED,
+        CELLS_REMOVED_BEFORE_THE_BACKUP,
+        CELLS_REMOVED,
+        CELLS_ADDED_AND_REMOVED,
+        CELLS_ADDED_AGAIN,
+        VOTE_MOVED,
+        SLOT_MOVED,
+        SLOT_FILLED,
+        SLOT_ADDED
+    }
+
+    static Stream<Arguments> changes() {
+        return Stream.of(Change.values())
+                .flatMap(change -> Stream.of(arguments(change, true), arguments(change, false)));
+    }
+
+    /** The broker that is cut off may be carrying the old holder, on leases from voters that no record names. No bridge is needed. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void passesNoFenceOfARestoreWithoutCellsThatAreNewerThanTheBackup(boolean diskIsLost) throws IOException {
-        write(new Write.CreateRoom("final"));
-        byte[] backup = snapshot();
-        NEWER.forEach(this::enlist);
-
-        restore(backup, diskIsLost ? null : snapshot(), NEWER);
-        reportUntilNoFenceIsLeft();
-
-        assertThat(state.catalog().room("final").floor().pending()).isTrue();
-    }
-
-    @Test
-    void norWithoutABridgeThatHasTakenOverAVoteSince() throws IOException {
-        restoreAfterTheVoteHasMoved(false);
-
-        assertThat(state.formerVoters()).extracting(FormerVoters::voters).contains(List.of("node-7"));
-    }
-
-    @Test
-    @KnownIssue("the voter that no record names")
-    void norIfTheRecordsOfThatAreLost() throws IOException {
-        restoreAfterTheVoteHasMoved(true);
-
-        assertThat(state.formerVoters())
-                .as("the voter that no record names")
-                .extracting(FormerVoters::voters)
-                .contains(List.of("node-7"));
-    }
-
-    /** Each case is run twice, since the records must go on knowing. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void waitsForNoRemovedCellThatTheFileStillLists(boolean backupKnows) throws IOException {
-        write(new Write.CreateRoom("final"));
-        byte[] early = snapshot();
-        for (Node bridge : NEWER) {
-            enlist(bridge);
-            apply(new Write.RemoveCell(bridge.cell()));
-            retireFormerVoters();
+    @MethodSource("changes")
+    void grantsAFloorOnceEveryBrokerHasTheRestoredRecordsAndNoSooner(Change change, boolean diskIsLost)
+            throws IOException {
+        Node cutOff = switch (change) {
+            case SLOT_MOVED -> SPARE;
+            case SLOT_ADDED -> node(10, Role.BROKER, "", Lane.A);
+            default -> BROKER;
+        };
+        if (!cutOff.equals(BROKER)) {
+            confirmAllAt(BROKER);
         }
-        byte[] backup = backupKnows ? snapshot() : early;
+        byte[] backup = backUpAround(change, cutOff);
+        List<Node> file = Stream.concat(NEWER.stream(), Stream.of(cutOff)).toList();
+        for (int round = 0; round < 2; round++) {
+            restore(backup, diskIsLost ? null : snapshot(), file);
+        }
+
+        write(new Write.CreateRoom("final"));
+        Answer<?> early = write(new Write.GrantFloor("final", "new"));
+        reportUntilNoFenceIsLeft();
+        assertThat(early.toString()).contains("BARRIER_PENDING", cutOff.name(), "cluster fence");
+        assertThat(state.catalog().room("final").floor().pending()).isTrue();
+        assertThat(state.catalog().slots()).allMatch(slot -> slot.broker().isEmpty());
+
+        confirmAllAt(cutOff);
+        assertThat(state.fences().all()).isEmpty();
+        assertThat(state.catalog().room("final").floor().isHeldBy("new")).isTrue();
+        assertThat(slotOfLaneA().broker()).isNotEmpty();
+    }
+
+    @Test
+    void answersNoRevocationInARoomThatIsMadeAgainWhileABrokerIsAwaited() throws IOException {
+        restore(snapshot(), null, List.of());
+        write(new Write.CreateRoom("final"));
+
+        assertThat(write(new Write.RevokeFloor("final")).toString()).contains("BARRIER_PENDING");
+        assertThat(write(new Write.EndRoom("final")).toString()).contains("BARRIER_PENDING");
+    }
+
+    @Test
+    void awaitsBrokersThatOnlyTheBackupOrTheReplacedRecordsName() throws IOException {
+        apply(new Write.PutNode(SPARE));
+        byte[] backup = snapshot();
+        apply(new Write.RemoveNode(SPARE.name()));
+        apply(new Write.PutNode(node(10, Role.BROKER, "", Lane.A)));
 
         for (int round = 0; round < 2; round++) {
-            restore(backup, backupKnows ? null : snapshot(), NEWER);
-            reportUntilNoFenceIsLeft();
+            restore(backup, snapshot(), List.of(), BROKER.name());
+            world.runFor(2 * SECOND);
 
-            assertThat(state.fences().all()).isEmpty();
+            assertThat(state.restoreBarrier().awaited()).containsExactly("node-10", "spare");
         }
     }
 
     @Test
-    @KnownIssue("cells that the replaced records saw removed")
-    void waitsForNoCellThatWasRemovedSinceTheBackup() throws IOException {
-        write(new Write.CreateRoom("final"));
-        NEWER.forEach(this::enlist);
-        byte[] backup = snapshot();
-        for (Node bridge : NEWER) {
-            apply(new Write.RemoveCell(bridge.cell()));
-            retireFormerVoters();
-            assertThat(state.catalog().cell(bridge.cell())).isNull();
-        }
+    void awaitsABrokerUntilItsDiskHasTheVersion() throws IOException {
+        AtomicLong disk = new AtomicLong();
+        Mesh broker = run(context(BROKER).withDisk(disk::get));
+        restore(snapshot(), null, List.of());
+        world.runFor(5 * SECOND);
+        assertThat(state.restoreBarrier().awaited()).containsExactly(BROKER.name());
 
-        restore(backup, snapshot(), NEWER);
-        reportUntilNoFenceIsLeft();
+        disk.set(broker.catalog().version());
+        world.runFor(SECOND);
 
-        assertThat(state.fences().all())
-                .as("cells that the replaced records saw removed")
-                .isEmpty();
+        assertThat(state.restoreBarrier().isUp()).isFalse();
     }
 
     @Test
-    void waitsForACellThatWasRemovedAndAddedAgain() throws IOException {
-        Node bridge = NEWER.getFirst();
-        apply(new Write.PutNode(bridge));
-        apply(new Write.RemoveCell(bridge.cell()));
-        byte[] backup = snapshot();
-        enlist(bridge);
+    void waitsOutTheLastFramesOfABrokerThatIsFenced() throws IOException {
+        restore(snapshot(), null, List.of());
+        assertThat(write(new Write.FenceBroker("typo")).toString()).contains("NOT_FOUND");
 
-        restore(backup, snapshot(), List.of(bridge));
-
-        assertThat(state.formerVoters()).extracting(FormerVoters::voters).contains(List.of("node-4", "node-7"));
-    }
-
-    @Test
-    @KnownIssue("cells that never ran")
-    void waitsForNoCellThatIsOnlyPlanned() throws IOException {
-        write(new Write.CreateRoom("final"));
-
-        restore(snapshot(), null, NEWER);
-        reportUntilNoFenceIsLeft();
-
-        assertThat(state.fences().all()).as("cells that never ran").isEmpty();
-    }
-
-    @Test
-    void takesNoWordOfABrokerThatHasLostItsSlotSinceTheBackup() throws IOException {
-        restoreAfterTheSlotHasMoved(false);
-        assertThat(slotOfLaneA().deposed()).isNotEmpty();
-
-        reportUntilNoFenceIsLeft();
-        assertThat(state.fences().all()).isEmpty();
-    }
-
-    @Test
-    @KnownIssue("the holder that no record names")
-    void takesNoneThoughTheRecordsOfThatAreLost() throws IOException {
-        restoreAfterTheSlotHasMoved(true);
-
-        assertThat(slotOfLaneA().deposed())
-                .as("the holder that no record names")
-                .isNotEmpty();
-    }
-
-    @Test
-    @KnownIssue("a slot whose possible holders both confirm")
-    void takesTheWordOfBothHoldersThoughTheLoneVoterIsDead() throws IOException {
-        confirmAllAt(restoreAfterTheSlotHasMoved(false));
-
-        assertThat(slotOfLaneA().deposed())
-                .as("a slot whose possible holders both confirm")
-                .isEmpty();
-    }
-
-    @Test
-    void admitsNoSpeakerAfterARestoreWhileALaneIsNotHeard() throws IOException {
-        write(new Write.CreateRoom("final"));
-
-        assertThat(admitsASuccessorAfterRestoring(snapshot(), true)).isFalse();
-    }
-
-    @Test
-    void norInARoomThatIsMadeAgain() throws IOException {
-        byte[] backup = snapshot();
-        write(new Write.CreateRoom("final"));
-
-        assertThat(admitsASuccessorAfterRestoring(backup, true)).isFalse();
-    }
-
-    @Test
-    void norInOneThatWasEndedBehindAFenceWhichHasYetToPass() throws IOException {
-        byte[] backup = snapshot();
-        write(new Write.CreateRoom("final"));
-        write(new Write.GrantFloor("final", "old"));
-        write(new Write.EndRoom("final"));
-
-        restore(backup, snapshot(), List.of());
-        restore(backup, snapshot(), List.of());
-
-        assertThat(admitsASuccessor()).isFalse();
-    }
-
-    /** The replaced records may be those of a cluster that was founded afresh, and counted its rooms from the start. */
-    @Test
-    void raisesNoFenceThatWouldPassForAnotherRoomOfThatId() {
-        write(new Write.CreateRoom("final"));
-        long id = Objects.requireNonNull(state.catalog().room("final")).id();
-
-        state.apply(Command.toLogEntry(List.of(new Command.FenceIfLost(id, "other", List.of(1, 2)))));
-
-        assertThat(state.fences().oldestOf("other")).isEqualTo(Long.MAX_VALUE);
-    }
-
-    @Test
-    @KnownIssue("a successor to a holder who may be heard")
-    void norInOneWhoseRecordsAreLost() throws IOException {
-        byte[] backup = snapshot();
-        write(new Write.CreateRoom("final"));
-
-        assertThat(admitsASuccessorAfterRestoring(backup, false))
-                .as("a successor to a holder who may be heard")
-                .isFalse();
-    }
-
-    @Test
-    void fencesASlotThatWasVacantInTheBackup() throws IOException {
-        vacate();
-        byte[] backup = snapshot();
-        fill(BROKER);
-
-        restore(backup, snapshot(), List.of());
-        assertThat(slotOfLaneA().deposed()).isNotEmpty();
-
-        reportUntilNoFenceIsLeft();
-        assertThat(slotOfLaneA().deposed()).isEmpty();
-    }
-
-    @Test
-    void passesTheFencesOfARestoreThatChangesNoVoters() throws IOException {
-        write(new Write.CreateRoom("final"));
-
-        restore(snapshot(), snapshot(), List.of());
-        assertThat(state.formerVoters()).isEmpty();
-        reportUntilNoFenceIsLeft();
-
-        assertThat(state.fences().all()).isEmpty();
+        apply(new Write.FenceBroker(BROKER.name()));
+        world.runFor(419 * MS);
+        assertThat(state.restoreBarrier().isUp()).isTrue();
+        world.runFor(200 * MS);
+        assertThat(state.restoreBarrier().isUp()).isFalse();
     }
 
     @Test
@@ -406,27 +323,42 @@ class RecoveryTest {
         return out.toByteArray();
     }
 
-    private void restoreAfterTheVoteHasMoved(boolean diskIsLost) throws IOException {
-        Node other = node(7, Role.BRIDGE, "east", Lane.A);
-        apply(new Write.PutNode(other));
+    /** Returns the backup. Afterwards the room "final" has had a holder. */
+    private byte[] backUpAround(Change change, Node broker) throws IOException {
+        if (change != Change.ROOM_MADE && change != Change.ROOM_MADE_AND_ENDED) {
+            apply(new Write.CreateRoom("final"));
+        }
+        switch (change) {
+            case CELLS_REMOVED -> NEWER.forEach(this::enlist);
+            case CELLS_REMOVED_BEFORE_THE_BACKUP, CELLS_ADDED_AGAIN -> enlistAndRemoveCells();
+            case SLOT_FILLED -> vacate();
+            default -> {}
+        }
         byte[] backup = snapshot();
-        enlist(other);
-        restore(backup, diskIsLost ? null : snapshot(), List.of(other));
+        apply(new Write.CreateRoom("final"));
+        apply(new Write.GrantFloor("final", "old"));
+        switch (change) {
+            case ROOM_MADE_AND_ENDED -> apply(new Write.EndRoom("final"));
+            case CELLS_ADDED, CELLS_ADDED_AGAIN -> NEWER.forEach(this::enlist);
+            case CELLS_REMOVED, CELLS_ADDED_AND_REMOVED -> enlistAndRemoveCells();
+            case VOTE_MOVED -> enlist(node(11, Role.BRIDGE, "east", Lane.A));
+            case SLOT_MOVED, SLOT_FILLED, SLOT_ADDED -> {
+                apply(new Write.PutNode(broker));
+                vacate();
+                fill(broker);
+            }
+            default -> {}
+        }
+        return backup;
     }
 
-    /** The backup's holder confirms whatever it is asked. The lone voter and the later holder, which is returned, are not heard. */
-    private Node restoreAfterTheSlotHasMoved(boolean diskIsLost) throws IOException {
-        Node spare =
-                new Node("spare", List.of(Role.BROKER), "", Lane.A, true, "", "spare", Address.ipv4(9, 7000), 0, 0);
-        apply(new Write.PutNode(spare));
-        vacate();
-        fill(BROKER);
-        byte[] backup = snapshot();
-        vacate();
-        fill(spare);
-        restore(backup, diskIsLost ? null : snapshot(), List.of(spare));
-        confirmAllAt(BROKER);
-        return spare;
+    private void enlistAndRemoveCells() {
+        for (Node bridge : NEWER) {
+            enlist(bridge);
+            apply(new Write.RemoveCell(bridge.cell()));
+            retireFormerVoters();
+            assertThat(state.catalog().cell(bridge.cell())).isNull();
+        }
     }
 
     private void confirmAllAt(Node broker) {
@@ -436,22 +368,6 @@ class RecoveryTest {
             }
         });
         world.runFor(5 * SECOND);
-    }
-
-    /** No broker or bridge is heard. */
-    private boolean admitsASuccessorAfterRestoring(byte[] backup, boolean disksKept) throws IOException {
-        write(new Write.GrantFloor("final", "old"));
-        restore(backup, disksKept ? snapshot() : null, List.of());
-        return admitsASuccessor();
-    }
-
-    private boolean admitsASuccessor() {
-        write(new Write.CreateRoom("final"));
-        write(new Write.GrantFloor("final", "new"));
-        assertThat(slotOfLaneA().deposed()).isNotEmpty();
-        return state.catalog().rooms().values().stream()
-                .map(room -> room.floor())
-                .anyMatch(floor -> floor.speaker().equals("new") && !floor.pending());
     }
 
     private Slot slotOfLaneA() {
@@ -479,17 +395,21 @@ class RecoveryTest {
     }
 
     /** In the order of a real restore, with a cluster file that lists these nodes too. */
-    private void restore(byte[] backup, byte @Nullable [] present, List<Node> added) throws IOException {
+    private void restore(byte[] backup, byte @Nullable [] present, List<Node> added, String... fenced)
+            throws IOException {
         List<Node> file =
                 Stream.concat(NODES.stream(), added.stream()).distinct().toList();
         NodeContext drafter = new NodeContext(member.env(), REGISTRY, member.keys(), file, (_, _) -> null);
         List<byte[]> commands = new RegistryState(
                         drafter, new Mesh(drafter, Role.REGISTRY), RegistryState.Observer.NONE)
-                .salvage(replaced -> {
-                    if (present != null) {
-                        assertThatNoException().isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present)));
-                    }
-                });
+                .salvage(
+                        replaced -> {
+                            if (present != null) {
+                                assertThatNoException()
+                                        .isThrownBy(() -> replaced.restore(new ByteArrayInputStream(present)));
+                            }
+                        },
+                        List.of(fenced));
         state.restore(new ByteArrayInputStream(backup));
         state.onRecovered(member.env().wallMs());
         commands.forEach(state::apply);
@@ -527,9 +447,11 @@ class RecoveryTest {
         }
     }
 
-    private void write(Write<?> write) {
-        member.env().post(() -> registry.call("", write, _ -> {}));
+    private Answer<?> write(Write<?> write) {
+        List<Answer<?>> answers = new ArrayList<>();
+        member.env().post(() -> registry.call("", write, answers::add));
         world.runFor(5 * SECOND);
+        return answers.getFirst();
     }
 
     private static Mesh run(NodeContext context) {

@@ -37,11 +37,6 @@ public interface ReplicatedLog {
     @Nullable
     String leader();
 
-    /** Whether a blank state may be that of a group which has lost every disk. It is not if an operator has begun it afresh. */
-    default boolean mayHaveLostAll() {
-        return false;
-    }
-
     /** Where a restore or a recovery began this member's history, or else 0. It is {@link #NO_HISTORY} while it is not led. */
     default long historyStart() {
         return NO_HISTORY;

@@ -62,8 +62,9 @@ public interface ReplicatedState {
      * stays as it is.
      *
      * @param replaced loads those records into a blank state of this kind
+     * @param fenced the nodes that the operator has declared stopped for good
      */
-    default List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
+    default List<byte[]> salvage(Consumer<ReplicatedState> replaced, List<String> fenced) {
         return List.of();
     }
 

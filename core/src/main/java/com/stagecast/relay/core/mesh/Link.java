@@ -125,6 +125,11 @@ public final class Link {
         return isUp() && rememberedVersion != UNCLAIMED && highestVersion() <= version;
     }
 
+    /** Whether the other end has this catalog version, and will know after a restart that it has had it. */
+    public boolean hasSynced(long version) {
+        return catalogVersion >= version && rememberedVersion >= version;
+    }
+
     void remembers(long version) {
         rememberedVersion = version;
     }

@@ -410,7 +410,7 @@ public final class Mesh implements Machine {
                 .text(Build.VERSION)
                 .bool(catalog().hasCaughtUp())
                 .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0)
-                .varint(context.rememberedVersion())
+                .varint(context.syncedVersion().getAsLong())
                 .varint(histories.own() + 1)
                 .choice(feed.touch()));
     }

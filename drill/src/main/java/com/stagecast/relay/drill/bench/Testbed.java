@@ -76,6 +76,7 @@ final class Testbed implements AutoCloseable {
                 nodes.start(name, Jvm.LOADED.owned());
             }
         }
+        nodes.found();
         nodes.awaitReady(READY_WITHIN);
         String admin = mint(minter, "bench", "", Claims.Access.ADMIN);
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {

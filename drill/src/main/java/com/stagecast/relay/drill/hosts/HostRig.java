@@ -50,6 +50,9 @@ final class HostRig extends RealRig implements Share {
                 .filter(number -> faults.get(number - 1).fault().target() != Fault.Target.SPEAKER)
                 .boxed()
                 .toList();
+        if (directs()) {
+            found();
+        }
     }
 
     /** Gets ready to play. Call it when the clock is set, just before the start. Returns the clients' threads. */

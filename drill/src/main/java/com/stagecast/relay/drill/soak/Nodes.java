@@ -37,6 +37,7 @@ final class Nodes implements AutoCloseable {
         for (String name : dir.read().names()) {
             processes.put(name, cluster.start(name, JVM));
         }
+        cluster.found();
         cluster.awaitReady(READY_WITHIN);
     }
 

@@ -48,7 +48,7 @@ public final class Broker implements Machine {
         env = context.env();
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
-        lease = new Lease(env, mesh, self);
+        lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
         airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
         witness = new Witness(env, mesh.catalog(), airtime);
         filing = new Filing(mesh, self);

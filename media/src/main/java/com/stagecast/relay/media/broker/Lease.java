@@ -31,6 +31,7 @@ final class Lease {
     private final Mesh mesh;
     private final Node self;
     private final Lane lane;
+    private final long leastVersion;
     private final Grantor registry = new Grantor();
     private final Map<String, Grantor> byVoter = new HashMap<>();
     private final Writer out = new Writer();
@@ -51,7 +52,9 @@ final class Lease {
         }
     }
 
-    Lease(Env env, Mesh mesh, Node self) {
+    /** @param leastVersion what the node had before it started. An older catalog may be of a history that a restore has replaced */
+    Lease(Env env, Mesh mesh, Node self, long leastVersion) {
+        this.leastVersion = leastVersion;
         this.env = env;
         this.mesh = mesh;
         this.self = self;
@@ -165,6 +168,9 @@ final class Lease {
 
     private void reckon() {
         reckonedVersion = mesh.catalog().version();
+        if (reckonedVersion < leastVersion) {
+            return;
+        }
         List<String> voters = Electorate.of(mesh.catalog(), lane);
         long[] votes = voters.stream().mapToLong(this::voteUntilNs).sorted().toArray();
         long byMajority = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];

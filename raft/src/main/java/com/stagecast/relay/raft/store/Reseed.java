@@ -7,6 +7,7 @@ import com.stagecast.relay.raft.net.Group;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
@@ -22,12 +23,17 @@ public final class Reseed {
     private final Path order;
     private final Path draft;
 
-    /** A restore, or with no backup a recovery. */
-    public record Order(long givenMs, @Nullable Archive backup) {
+    /**
+     * A restore, or with no backup a recovery.
+     *
+     * @param fenced the nodes that the operator has declared stopped for good
+     */
+    public record Order(long givenMs, @Nullable Archive backup, List<String> fenced) {
         byte[] toBytes() {
             return new Writer()
                     .u64(givenMs)
                     .bytes(backup == null ? new byte[0] : backup.toBytes())
+                    .list(fenced, Writer::text)
                     .toBytes();
         }
 
@@ -36,7 +42,8 @@ public final class Reseed {
                 Reader in = new Reader(Files.readAllBytes(file));
                 long givenMs = in.u64();
                 byte[] backup = in.bytes();
-                return new Order(givenMs, backup.length == 0 ? null : Archive.read(backup));
+                List<String> fenced = in.remaining() > 0 ? in.list(Reader::text) : List.of();
+                return new Order(givenMs, backup.length == 0 ? null : Archive.read(backup), fenced);
             } catch (MalformedException e) {
                 throw new IOException("it is cut short", e);
             }
@@ -53,17 +60,17 @@ public final class Reseed {
     }
 
     /** Orders a stopped member to put its group back to a backup. */
-    public static void restore(Path path, Group group, Archive backup) throws IOException {
+    public static void restore(Path path, Group group, Archive backup, String... fenced) throws IOException {
         if (!backup.group().equals(group.name())) {
             throw new UnusableDataException("the backup is of " + backup.group() + ", not " + group.name());
         }
         try (DataDirectory directory = DataDirectory.open(path, group)) {
-            new Reseed(directory).give(backup);
+            new Reseed(directory).give(backup, fenced);
         }
     }
 
     /** Orders a stopped survivor to have its group go on from the longest log that is left. */
-    public static void recover(Path path, Group group, boolean acceptLoss) throws IOException {
+    public static void recover(Path path, Group group, boolean acceptLoss, String... fenced) throws IOException {
         try (DataDirectory directory = DataDirectory.open(path, group)) {
             Reseed reseed = new Reseed(directory);
             TermIndex last = Repair.run(directory).last();
@@ -78,12 +85,12 @@ public final class Reseed {
                         + (directory.isDamaged() ? "is damaged (see its set-aside)" : "was still being filled")
                         + ". Use another survivor, restore a backup, or add --accept-loss to go on with what is left");
             }
-            reseed.give(null);
+            reseed.give(null, fenced);
         }
     }
 
-    public Order give(@Nullable Archive backup) throws IOException {
-        Order given = new Order(System.currentTimeMillis(), backup);
+    public Order give(@Nullable Archive backup, String... fenced) throws IOException {
+        Order given = new Order(System.currentTimeMillis(), backup, List.of(fenced));
         Durable.write(order, given.toBytes());
         return given;
     }
@@ -114,7 +121,7 @@ public final class Reseed {
         Path partial = directory.resolve("draft.partial");
         FileUtils.deleteFully(partial);
         snapshotsIn(partial).write(start, records);
-        Durable.write(partial.resolve("order"), new Order(givenMs, null).toBytes());
+        Durable.write(partial.resolve("order"), new Order(givenMs, null, List.of()).toBytes());
         Durable.move(partial, draft);
         Durable.delete(order);
         return new Draft(givenMs, start.getIndex());

@@ -135,6 +135,11 @@ public final class LocalCluster implements AutoCloseable {
         return log.lines().reduce("", (earlier, later) -> later) + " (see " + log(name) + ")";
     }
 
+    /** Begins the catalog of a new cluster whose nodes have been started. */
+    public void found() throws IOException {
+        Founding.found(dir, this::requireAllAlive);
+    }
+
     /** Waits for the nodes that were started here. Throws, with the cause, if one exits or the time runs out. */
     public void awaitReady(Duration timeout) throws IOException {
         awaitReady(timeout, List.of());

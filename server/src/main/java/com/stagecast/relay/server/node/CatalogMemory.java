@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.raft.store.Durable;
 import com.stagecast.relay.raft.store.Stamp;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -15,29 +16,37 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps on disk the highest version of the catalog that a broker or a directory has had. Without it, a node that has restarted
- * would pass for one of a new cluster, and vouch for a registry that has lost its records. The node works on if its disk does not.
+ * could go back to a history that a restore has replaced, or vouch for a registry that has lost its records. The node works on if
+ * its disk does not, but a restore then waits for it.
  */
-final class CatalogMemory implements AutoCloseable {
+public final class CatalogMemory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMemory.class);
+    private static final String FILE = "catalog-version";
     private static final long WRITE_EVERY_MS = 1000;
-
-    final long atStart;
 
     private final Scribe scribe = new Scribe("catalog-memory");
     private final List<Counter> versions = new CopyOnWriteArrayList<>();
     private final Path folder;
     private final Keyring keys;
-    private long written;
+    private volatile long written;
     private byte[] writtenUnder = {};
     private boolean failing;
 
     CatalogMemory(Path folder, Keyring keys) {
         this.folder = folder;
         this.keys = keys;
-        atStart = read();
-        written = atStart;
+        written = read();
         var _ = scribe.thread.scheduleWithFixedDelay(
                 this::write, WRITE_EVERY_MS, WRITE_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Whether the node with this folder has ever had a catalog. */
+    public static boolean existsIn(Path folder) {
+        return Files.exists(folder.resolve(FILE));
+    }
+
+    long synced() {
+        return written;
     }
 
     void follow(Counter version) {
@@ -83,6 +92,6 @@ final class CatalogMemory implements AutoCloseable {
     }
 
     private Path file() {
-        return folder.resolve("catalog-version");
+        return folder.resolve(FILE);
     }
 }

@@ -269,7 +269,7 @@ public final class RunningNode implements AutoCloseable {
                     () -> seeds,
                     tokens,
                     Runtime.getRuntime().maxMemory(),
-                    memory.atStart);
+                    memory::synced);
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));
             return hooks.machine(role, machine);

@@ -15,6 +15,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
@@ -51,6 +52,7 @@ class EditedFilesTest {
                 RunningNode two = start("two")) {
             try (RunningNode broker = start("broker");
                     RunningNode bridge = start("bridge")) {
+                Founding.found(dir);
                 while (!broker.whyNotReady().isEmpty() || !bridge.whyNotReady().isEmpty()) {
                     Thread.sleep(20);
                 }
@@ -78,6 +80,7 @@ class EditedFilesTest {
                 RunningNode _ = start("broker");
                 RunningNode bridge = start("bridge");
                 ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
+            Founding.found(dir);
             while (!bridge.whyNotReady().isEmpty()) {
                 Thread.sleep(20);
             }

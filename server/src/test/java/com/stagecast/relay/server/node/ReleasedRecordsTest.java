@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.directory.Tenure;
 import com.stagecast.relay.control.ops.Event;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
 import com.stagecast.relay.control.uplink.PresenceLog;
@@ -46,7 +49,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A running cluster of the first release wrote the fixture, and was then killed. Each group has a snapshot with more log
@@ -185,6 +190,60 @@ class ReleasedRecordsTest {
                 .extracting("generation", "server")
                 .containsExactly(1799342600468718L, "cell-1-voice-2");
         assertThat(directory.listedCount()).isEqualTo(1);
+    }
+
+    static Stream<Arguments> restoredRecords() {
+        return Stream.of("0.1.0", "0.2.0", "0.3.0")
+                .map(release -> Path.of("src/test/resources/restored-" + release))
+                .flatMap(fixture -> Stream.of(
+                        Arguments.of(fixture, Source.SNAPSHOT_AND_LOG), Arguments.of(fixture, Source.BACKUP)));
+    }
+
+    /** Each release restored a backup, took more writes and was killed. The JSON files are what its API had answered last. */
+    @ParameterizedTest
+    @MethodSource("restoredRecords")
+    void aRegistryWithARestoreInItsLogOpensWhole(Path fixture, Source source) throws Exception {
+        RegistryState state = open(
+                fixture,
+                source,
+                Role.REGISTRY,
+                "core-1",
+                "",
+                (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
+        Catalog catalog = state.catalog();
+
+        assertThat(catalog.version())
+                .isEqualTo(answer(fixture, "cluster", JsonNode.class)
+                        .get("version")
+                        .asLong());
+        assertThat(catalog.rooms().values().stream().map(RoomInfo::of))
+                .containsExactly(answer(fixture, "rooms", RoomInfo[].class));
+        assertThat(state.events().after("", 0, 100).events()).containsExactly(answer(fixture, "events", Event[].class));
+        assertThat(catalog.removedParticipant(FINAL, "troll")).isNotNull();
+        assertThat(catalog.removedParticipant(catalog.room("late").id(), "heckler"))
+                .isNotNull();
+        assertThat(catalog.cells()).extracting(Cell::weight).containsExactly(100, 40);
+        assertThat(catalog.voters(Lane.B)).containsExactly("cell-1-2", "cell-2-2");
+        assertThat(catalog.slots()).extracting(Slot::broker).containsExactly("core-1", "core-2");
+        assertThat(state.webhooks().all()).extracting("name").containsExactly("audit");
+        assertThat(state.fences().all()).isEmpty();
+        assertThat(state.restoreBarrier().isUp()).isFalse();
+    }
+
+    @ParameterizedTest
+    @MethodSource("restoredRecords")
+    void aDirectoryBesideARestoredRegistryOpensWhole(Path fixture, Source source) throws Exception {
+        Directory directory =
+                open(fixture, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory(new Deaf()));
+        long late = answer(fixture, "rooms", RoomInfo[].class)[2].id();
+
+        assertThat(directory.assignment(late, "fan").generation())
+                .isEqualTo(
+                        answer(fixture, "fan", JsonNode.class).get("generation").asLong());
+    }
+
+    private static <T> T answer(Path fixture, String name, Class<T> type) throws IOException {
+        return Json.MAPPER.readValue(fixture.resolve(name + ".json").toFile(), type);
     }
 
     /** The state alone, with no role around it that would go on to change it. */

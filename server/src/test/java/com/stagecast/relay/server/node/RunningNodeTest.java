@@ -42,6 +42,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.SafeFiles;
+import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.testing.KnownIssue;
@@ -621,6 +622,7 @@ class RunningNodeTest {
         for (String name : names) {
             running.add(RunningNode.start(dir, name, Hooks.NONE));
         }
+        Founding.found(dir);
         await(() -> running.stream().allMatch(node -> node.whyNotReady().isEmpty()));
     }
 

@@ -22,6 +22,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
@@ -94,6 +95,7 @@ class EdgeRoutesTest {
         for (String name : file.names()) {
             NODES.add(RunningNode.start(dir, name, Hooks.NONE));
         }
+        Founding.found(dir);
         while (!NODES.stream().allMatch(node -> node.whyNotReady().isEmpty())) {
             Thread.sleep(20);
         }

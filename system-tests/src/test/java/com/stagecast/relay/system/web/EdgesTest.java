@@ -22,6 +22,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
@@ -84,6 +85,7 @@ class EdgesTest {
         for (String name : file.names()) {
             NODES.add(RunningNode.start(dir, name, new Hooks() {}));
         }
+        Founding.found(dir);
         voiceNode = NODES.get(file.names().indexOf(voice.name()));
         await(() -> NODES.stream().allMatch(node -> node.whyNotReady().isEmpty()));
         String admin = token("test", "", Access.ADMIN);

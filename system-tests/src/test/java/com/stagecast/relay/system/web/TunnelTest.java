@@ -25,6 +25,7 @@ import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.VoiceTuning;
+import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.node.Hooks;
 import com.stagecast.relay.server.node.RunningNode;
@@ -80,6 +81,7 @@ class TunnelTest {
         for (String name : file.names()) {
             NODES.put(name, RunningNode.start(dir, name, Hooks.NONE));
         }
+        Founding.found(dir);
         for (NodeConfig voice : file.nodes(Role.VOICE)) {
             DOORS.add(TcpOnly.doorTo(voice.addressOf(NodeConfig.Service.EDGE).toSocketAddress()));
         }

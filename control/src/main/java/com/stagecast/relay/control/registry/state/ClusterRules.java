@@ -9,17 +9,13 @@ import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What each write does to nodes and cells, and with them to the lanes' voters. */
@@ -34,8 +30,8 @@ final class ClusterRules {
     private final RoomRules rooms;
     private final List<FormerVoters> formerVoters;
 
-    /** Removed, and not added again. The cluster file may go on listing them. */
-    private final Set<String> removedCells = new TreeSet<>();
+    /** Removed, and not added again. {@link OldLog} needs them to replay a restore of records 2. */
+    final Set<String> removedCells = new TreeSet<>();
 
     ClusterRules(Catalog catalog, CatalogFeed feed, SlotRules slots, RoomRules rooms, List<FormerVoters> formerVoters) {
         this.catalog = catalog;
@@ -113,18 +109,6 @@ final class ClusterRules {
         removedCells.add(name);
     }
 
-    List<String> removedCells() {
-        return List.copyOf(removedCells);
-    }
-
-    void noteRemoved(List<String> cells) {
-        cells.stream().filter(cell -> catalog.cell(cell) == null).forEach(removedCells::add);
-    }
-
-    Table<?> removedCellsTable() {
-        return Table.of(removedCells, Writer::text, Reader::text);
-    }
-
     /** A deadline of 0 ends the drain. */
     void drain(Write.Target target, String name, long byMs) {
         if (target == Write.Target.NODE) {
@@ -150,59 +134,17 @@ final class ClusterRules {
         }
     }
 
-    /** The others lose their votes with nobody's confirmation, which too few may be left to give. */
-    void keepVoters(Set<String> bridges) {
+    /** Takes these bridges' votes with nobody's confirmation. Only a restore may, since it waits for the brokers instead. */
+    void dropVoters(Predicate<String> goes) {
         for (Cell before : List.copyOf(catalog.cells())) {
             Cell cell = before;
             for (Lane lane : Lane.values()) {
-                cell = bridges.contains(cell.voter(lane)) ? cell : cell.with(lane, "", List.of());
+                cell = goes.test(cell.voter(lane)) ? cell.with(lane, "", List.of()) : cell;
             }
             if (!cell.equals(before)) {
                 feed.publish(cell);
             }
         }
-        formerVoters.removeIf(former -> former.voters().stream()
-                .anyMatch(voter -> !Electorate.isSeconded(List.of(voter)) && !bridges.contains(voter)));
-    }
-
-    /** A lane's present and former voters, less the bridges that have gone. Seconds grant nothing without their bridge. */
-    List<List<String>> electoratesAmong(Lane lane, List<String> bridges) {
-        return electorates(lane)
-                .map(voters -> Electorate.isSeconded(voters) && bridges.contains(voters.getFirst())
-                        ? voters
-                        : voters.stream().filter(bridges::contains).toList())
-                .toList();
-    }
-
-    /** Has every barrier block these too, until they have confirmed a catalog from after the restore. */
-    void awaitVoters(Lane lane, List<String> voters) {
-        if (catalog.version() > 0 && !voters.isEmpty() && electorates(lane).noneMatch(voters::equals)) {
-            // Each is retired by a version of its own. No catalog ever had those just below the restore's.
-            formerVoters.add(new FormerVoters(lane, voters, catalog.version() - formerVoters.size()));
-        }
-    }
-
-    /** The same for the voters that each lane would have if every cell of these bridges had its vote, but for removed ones. */
-    void awaitBridges(List<Node> bridges) {
-        for (Lane lane : Lane.values()) {
-            Map<String, String> byCell = new TreeMap<>();
-            for (Node bridge : bridges) {
-                Cell cell = catalog.cell(bridge.cell());
-                String voter = cell == null ? "" : cell.voter(lane);
-                if (bridge.lane() == lane && !removedCells.contains(bridge.cell())) {
-                    byCell.putIfAbsent(bridge.cell(), voter.isEmpty() ? bridge.name() : voter);
-                }
-            }
-            if (!catalog.voters(lane).containsAll(byCell.values())) {
-                awaitVoters(lane, List.copyOf(byCell.values()));
-            }
-        }
-    }
-
-    private Stream<List<String>> electorates(Lane lane) {
-        return Stream.concat(
-                Stream.of(Electorate.of(catalog, lane)),
-                formerVoters.stream().filter(former -> former.lane() == lane).map(FormerVoters::voters));
     }
 
     void appoint(String name, Lane lane, List<String> seconds) {

@@ -5,7 +5,6 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -14,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * One step of the registry's log. A command may be applied late or twice, so each names the state that it is meant
@@ -117,23 +117,17 @@ public sealed interface Command {
     /** The records that a restore replaced had this removal, in the room of this name. */
     record CarryOver(String room, RemovedParticipant removed) implements Command {}
 
-    /** The bridges of the cluster file at a restore. Any other that votes in the backup has gone since. */
-    record KeepVoters(List<String> bridges) implements Command {}
+    /** Raises the {@link RestoreBarrier}, for these brokers and those of the catalog, less the fenced ones. */
+    record AwaitBrokers(List<String> brokers, List<String> fenced) implements Command {}
 
-    /** The records that a restore replaced had these voters, so running brokers may still take leases from them. */
-    record AwaitVoters(Lane lane, List<String> voters) implements Command {}
+    /** A broker has this version of the restored catalog on its disk. */
+    record BrokerSynced(String broker, long version) implements Command {}
 
-    /** The bridges of the cluster file again. One whose cell has no voter in its lane may have got the vote in records that are lost. */
-    record AwaitBridges(List<Node> bridges) implements Command {}
+    /** Nothing from before the restore at this version can be played any more. */
+    record PassRestore(long version) implements Command {}
 
-    /** The records that a restore replaced had seen these cells removed. */
-    record NoteRemoved(List<String> cells) implements Command {}
-
-    /** The last holder of a slot in the records that a restore replaced. */
-    record CompareHolder(int slot, String broker) implements Command {}
-
-    /** A room of those records in which somebody may have been heard. */
-    record FenceIfLost(long id, String room, List<Integer> slots) implements Command {}
+    /** A command that only an earlier release wrote, as {@link OldLog} reads it. */
+    record Obsolete(Consumer<RegistryState> effect) implements Command {}
 
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
     record Sealed(Call call, long seal) implements Command {}
@@ -198,15 +192,12 @@ public sealed interface Command {
                 out.u8(61).text(webhook).text(url);
             case TurnPage(String webhook, long event, int nextEvents) ->
                 out.u8(60).text(webhook).varint(event).varint(nextEvents);
-            case KeepVoters(List<String> bridges) -> out.u8(43).list(bridges, Writer::text);
-            case AwaitVoters(Lane lane, List<String> voters) ->
-                out.u8(45).choice(lane).list(voters, Writer::text);
-            case AwaitBridges(List<Node> bridges) -> out.u8(46).list(bridges, Entry::write);
-            case NoteRemoved(List<String> cells) -> out.u8(47).list(cells, Writer::text);
-            case CompareHolder(int slot, String broker) ->
-                out.u8(48).varint(slot).text(broker);
-            case FenceIfLost(long id, String room, List<Integer> slots) ->
-                out.u8(49).varint(id).text(room).list(slots, (to, slot) -> to.varint(slot));
+            case AwaitBrokers(List<String> brokers, List<String> fenced) ->
+                out.u8(90).list(brokers, Writer::text).list(fenced, Writer::text);
+            case BrokerSynced(String broker, long version) ->
+                out.u8(91).text(broker).varint(version);
+            case PassRestore(long version) -> out.u8(92).varint(version);
+            case Obsolete _ -> throw new IllegalArgumentException("an obsolete command is only read");
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);
                 out.u64(seal);
@@ -239,13 +230,7 @@ public sealed interface Command {
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 42 -> new Dismiss(readInnerCall(in));
-            case 43 -> new KeepVoters(in.list(Reader::text));
             case 44 -> new Sealed(readInnerCall(in), in.u64());
-            case 45 -> new AwaitVoters(in.choice(Lane.values()), in.list(Reader::text));
-            case 46 -> new AwaitBridges(in.list(each -> WriteFormat.entry(each, Node.class)));
-            case 47 -> new NoteRemoved(in.list(Reader::text));
-            case 48 -> new CompareHolder(in.count(), in.text());
-            case 49 -> new FenceIfLost(in.varint(), in.text(), in.list(Reader::count));
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 61 -> new DisableWebhook(in.text(), in.text());
@@ -253,6 +238,9 @@ public sealed interface Command {
             case 72 -> new Renew(in.varint(), new Floor(in.varint(), in.text(), false), in.varint());
             case 110 -> new FileCheckpoint(SpeakerCheckpoint.read(in));
             case 73 -> new File(in.choice(Lane.values()), OldBookmarks.Row.read(in));
+            case 90 -> new AwaitBrokers(in.list(Reader::text), in.list(Reader::text));
+            case 91 -> new BrokerSynced(in.text(), in.varint());
+            case 92 -> new PassRestore(in.varint());
             default -> OldLog.read(tag, in);
         };
     }

@@ -7,12 +7,10 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.List;
-import java.util.Set;
 
 /** Applies each command of the log, by handing it to the part of the state that it changes. */
 final class CommandRules {
@@ -71,13 +69,17 @@ final class CommandRules {
                 state.formerVoters.removeIf(former -> former.until() == version && former.lane() == lane);
             case Command.Reinstate(RemovedParticipant removed) -> state.rooms.reinstate(removed);
             case Command.CarryOver(String room, RemovedParticipant removed) -> state.rooms.carryOver(room, removed);
-            case Command.KeepVoters(List<String> bridges) -> state.cluster.keepVoters(Set.copyOf(bridges));
-            case Command.AwaitVoters(Lane lane, List<String> voters) -> state.cluster.awaitVoters(lane, voters);
-            case Command.AwaitBridges(List<Node> bridges) -> state.cluster.awaitBridges(bridges);
-            case Command.NoteRemoved(List<String> cells) -> state.cluster.noteRemoved(cells);
-            case Command.CompareHolder(int slot, String broker) -> state.slots.compareHolder(slot, broker);
-            case Command.FenceIfLost(long id, String room, List<Integer> on) -> state.rooms.fenceIfLost(id, room, on);
             case Command.DisableWebhook(String webhook, String url) -> state.webhooks.disable(webhook, url);
+            case Command.AwaitBrokers(List<String> brokers, List<String> fenced) ->
+                state.restores.awaitBrokers(brokers, fenced);
+            case Command.BrokerSynced(String broker, long version) -> state.restoreBarrier.onSynced(broker, version);
+            case Command.PassRestore(long version) -> {
+                if (state.restoreBarrier.pass(version)) {
+                    // No broker has held a slot since, so there is nothing left for any fence to shut out.
+                    List.copyOf(state.fences.all()).forEach(fence -> pass(fence.version()));
+                }
+            }
+            case Command.Obsolete obsolete -> obsolete.effect().accept(state);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 state.webhooks.delivered(webhook, event, nextEvents);
         }
@@ -136,6 +138,8 @@ final class CommandRules {
                 case Write.PutWebhook w ->
                     change(() -> state.webhooks.put(
                             w.name(), w.url(), call.nonce(), state.events.lastId(state.catalog.version())));
+                case Write.FoundCluster _ -> new Result.Changed(state.catalog.version());
+                case Write.FenceBroker w -> change(() -> state.restoreBarrier.fence(w.name()));
                 case Write.RemoveWebhook w -> change(() -> state.webhooks.remove(w.name()));
             };
         } catch (RefusedException e) {

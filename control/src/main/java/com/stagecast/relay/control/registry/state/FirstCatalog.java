@@ -15,6 +15,11 @@ public final class FirstCatalog {
 
     private FirstCatalog() {}
 
+    /** The commands that begin it. They do nothing to a catalog that exists. */
+    public static List<Command> commands(List<Node> nodes, long wallMs) {
+        return List.of(Command.Found.at(wallMs), new Command.Seed(of(nodes)));
+    }
+
     /** The nodes, their cells, and a slot for each broker that is not a spare. */
     public static List<Entry> of(List<Node> nodes) {
         List<Entry> entries = new ArrayList<>(nodes);

@@ -34,6 +34,7 @@ public final class RegistryState implements ReplicatedState {
     final List<FormerVoters> formerVoters = new ArrayList<>();
     final RecentWrites recentWrites = new RecentWrites();
     final EventLog events = new EventLog();
+    final RestoreBarrier restoreBarrier = new RestoreBarrier();
     final Webhooks webhooks = new Webhooks();
     final FoundedCells foundedCells = new FoundedCells();
     private final Placement placement;
@@ -79,7 +80,7 @@ public final class RegistryState implements ReplicatedState {
         placement = new Placement(catalog);
         speakers = new ConnectedSpeakers(catalog, events);
         checkpoints = new Checkpoints(catalog);
-        rooms = new RoomRules(catalog, feed, fences, placement, events);
+        rooms = new RoomRules(catalog, feed, fences, placement, events, restoreBarrier);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
         restores = new RestoreRules(this);
@@ -116,6 +117,10 @@ public final class RegistryState implements ReplicatedState {
 
     public FoundedCells foundedCells() {
         return foundedCells;
+    }
+
+    public RestoreBarrier restoreBarrier() {
+        return restoreBarrier;
     }
 
     public Webhooks webhooks() {
@@ -181,8 +186,8 @@ public final class RegistryState implements ReplicatedState {
     }
 
     @Override
-    public List<byte[]> salvage(Consumer<ReplicatedState> replaced) {
-        return List.of(Command.toLogEntry(RestoreRules.salvage(context, replaced)));
+    public List<byte[]> salvage(Consumer<ReplicatedState> replaced, List<String> fenced) {
+        return List.of(Command.toLogEntry(RestoreRules.salvage(context, replaced, fenced)));
     }
 
     @Override

@@ -8,12 +8,13 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** What a restore or a recovery does to the registry's state. */
 final class RestoreRules {
@@ -40,19 +41,35 @@ final class RestoreRules {
         long version = Math.max(catalog.version() + (1 << 20), wallMs * 1000);
         state.feed.restore(version, catalog.entries());
         tellReaders.accept(version);
-        for (Slot slot : List.copyOf(catalog.slots())) {
-            state.slots.depose(slot.id(), slot.epoch());
-        }
+        deposeAll();
         List.copyOf(catalog.rooms().values()).forEach(newGrant);
     }
 
-    /** A restore lets nobody back in, and gives no vote back to a bridge that has gone. Its barriers wait for voters that have come. */
-    static List<Command> salvage(NodeContext context, Consumer<ReplicatedState> replaced) {
+    /** Empties every slot and every lane's voters, to be filled afresh once the brokers have answered. */
+    void awaitBrokers(List<String> brokers, List<String> fenced) {
+        deposeAll();
+        state.cluster.dropVoters(_ -> true);
+        state.formerVoters.clear();
+        List<String> all = Stream.concat(brokers.stream(), brokersAmong(state.catalog.nodes()))
+                .toList();
+        state.restoreBarrier.raise(state.catalog.version(), all, fenced);
+    }
+
+    private void deposeAll() {
+        for (Slot slot : List.copyOf(state.catalog.slots())) {
+            state.slots.depose(slot.id(), slot.epoch());
+        }
+    }
+
+    /** The commands that follow {@link #onRecovered}. They let no removed participant back in, and await every broker that is known of. */
+    static List<Command> salvage(NodeContext context, Consumer<ReplicatedState> replaced, List<String> fenced) {
         Mesh apart = new Mesh(context, Role.REGISTRY); // never run, so nobody hears of its catalog
         Catalog former = apart.catalog();
         RegistryState before = new RegistryState(context, apart, RegistryState.Observer.NONE);
         replaced.accept(before);
-        List<Command> commands = new ArrayList<>();
+        // For a restore to nothing.
+        List<Command> commands = new ArrayList<>(
+                FirstCatalog.commands(context.seeds(), context.env().wallMs()));
         before.rooms.strays.takeAll((room, removed) -> commands.add(new Command.CarryOver(room, removed)));
         for (RemovedParticipant removed : former.removedParticipants()) {
             Room room = former.room(removed.room());
@@ -60,28 +77,15 @@ final class RestoreRules {
                 commands.add(new Command.CarryOver(room.name(), removed));
             }
         }
-        List<Node> bridges =
-                context.seeds().stream().filter(node -> node.has(Role.BRIDGE)).toList();
-        List<String> names = bridges.stream().map(Node::name).toList();
-        commands.add(new Command.KeepVoters(names));
-        for (Lane lane : Lane.values()) {
-            before.cluster
-                    .electoratesAmong(lane, names)
-                    .forEach(voters -> commands.add(new Command.AwaitVoters(lane, voters)));
-        }
-        commands.add(new Command.NoteRemoved(before.cluster.removedCells()));
-        commands.add(new Command.AwaitBridges(bridges));
-        former.slots().stream()
-                .filter(slot -> !slot.lastHolder().isEmpty())
-                .forEach(slot -> commands.add(new Command.CompareHolder(slot.id(), slot.lastHolder())));
-        for (Room room : former.rooms().values()) {
-            if (!room.floor().speaker().isEmpty() || room.floor().pending()) {
-                commands.add(new Command.FenceIfLost(room.id(), room.name(), List.of(room.slotA(), room.slotB())));
-            }
-        }
-        before.fences.all().stream()
-                .filter(fence -> fence.isOfRoom() && former.room(fence.roomId()) == null)
-                .forEach(fence -> commands.add(new Command.FenceIfLost(fence.roomId(), fence.room(), fence.slots())));
+        List<String> brokers = new ArrayList<>(before.restoreBarrier.awaited());
+        Stream.concat(brokersAmong(context.seeds()), brokersAmong(former.nodes()))
+                .distinct()
+                .forEach(brokers::add);
+        commands.add(new Command.AwaitBrokers(brokers, fenced));
         return commands;
+    }
+
+    private static Stream<String> brokersAmong(Collection<Node> nodes) {
+        return nodes.stream().filter(node -> node.has(Role.BROKER)).map(Node::name);
     }
 }

@@ -34,16 +34,24 @@ public final class RoomRules {
     private final Fences fences;
     private final Placement placement;
     private final EventLog events;
+    private final RestoreBarrier restoreBarrier;
 
     /** The version of each room's last assignment. No snapshot has them, so one that is read stands for them all. */
     private final Long2LongMap assignedAt = new Long2LongOpenHashMap();
 
-    RoomRules(Catalog catalog, CatalogFeed feed, Fences fences, Placement placement, EventLog events) {
+    RoomRules(
+            Catalog catalog,
+            CatalogFeed feed,
+            Fences fences,
+            Placement placement,
+            EventLog events,
+            RestoreBarrier restoreBarrier) {
         this.catalog = catalog;
         this.feed = feed;
         this.fences = fences;
         this.placement = placement;
         this.events = events;
+        this.restoreBarrier = restoreBarrier;
     }
 
     Room create(Write.CreateRoom write, long atMs) {
@@ -114,7 +122,8 @@ public final class RoomRules {
             return giveNotice(room, speaker, atMs);
         }
         // A floor that is free, and not pending, has been through a barrier since anybody last spoke.
-        boolean pending = !floor.speaker().isEmpty() || fences.oldestOf(name) != Long.MAX_VALUE;
+        boolean pending =
+                !floor.speaker().isEmpty() || fences.oldestOf(name) != Long.MAX_VALUE || restoreBarrier.isUp();
         return grant(room, speaker, pending, atMs);
     }
 
@@ -202,16 +211,6 @@ public final class RoomRules {
     void freeAfterLoss(Room room, long atMs) {
         fences.removeAllOf(room);
         grant(room.with(Floor.FREE), "", true, atMs);
-    }
-
-    /** A room that a restore has taken away ends behind a fence like any other, which holds up the next of its name. */
-    void fenceIfLost(long id, String name, List<Integer> slots) {
-        List<Integer> known =
-                slots.stream().filter(slot -> catalog.slot(slot) != null).toList();
-        if (catalog.room(name) == null && catalog.room(id) == null && !known.isEmpty()) {
-            fences.add(new Fence(nextVersion(), id, name, known, false));
-            feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
-        }
     }
 
     /** Until a notice is scheduled no successor can have spoken, so it serves later grants too. */

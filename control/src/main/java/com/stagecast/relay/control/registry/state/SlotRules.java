@@ -10,9 +10,6 @@ import java.util.List;
 
 /** A slot's life: held, then deposed while its barrier runs, then vacant, then held again. No step is skipped. */
 final class SlotRules {
-    /** In place of a deposed broker that is not known. No node has this name, so none can confirm for it. */
-    private static final String UNKNOWN = "?";
-
     private final Catalog catalog;
     private final CatalogFeed feed;
     private final Fences fences;
@@ -33,22 +30,6 @@ final class SlotRules {
             long version = catalog.version() + 1;
             fences.add(new Fence(version, 0, "", List.of(id), false));
             feed.publish(new Slot(id, slot.lane(), "", version, slot.broker()));
-        }
-    }
-
-    /**
-     * After a restore has deposed the backup's holders. If the replaced records name another, either may be the later, so the
-     * barrier can take no broker's word, and waits out the lease.
-     */
-    void compareHolder(int id, String holder) {
-        Slot slot = catalog.slot(id);
-        if (slot != null && !slot.lastHolder().equals(holder)) {
-            long epoch = slot.epoch();
-            if (slot.deposed().isEmpty()) {
-                epoch = catalog.version() + 1;
-                fences.add(new Fence(epoch, 0, "", List.of(id), false));
-            }
-            feed.publish(new Slot(id, slot.lane(), "", epoch, UNKNOWN));
         }
     }
 

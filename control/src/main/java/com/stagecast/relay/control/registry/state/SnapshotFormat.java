@@ -39,6 +39,8 @@ final class SnapshotFormat {
     static final int KNOWS_ALL_FOUNDED_CELLS = 18;
     static final int FOUNDED_CELLS = 19;
     static final int REMOVED_CELLS = 20;
+    static final int RESTORE_VERSION = 21;
+    static final int AWAITED_BROKERS = 22;
 
     private SnapshotFormat() {}
 
@@ -72,7 +74,9 @@ final class SnapshotFormat {
                 .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
                 .with(KNOWS_ALL_FOUNDED_CELLS, state.foundedCells.knowsAllTable())
                 .with(FOUNDED_CELLS, state.foundedCells.table())
-                .with(REMOVED_CELLS, state.cluster.removedCellsTable());
+                .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))
+                .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
+                .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable());
     }
 
     static Snapshot take(RegistryState state) {

@@ -38,6 +38,8 @@ final class WriteFormat {
             case Write.CancelDrain w -> out.u8(12).choice(w.target()).text(w.name());
             case Write.PutWebhook w -> out.u8(13).text(w.name()).text(w.url());
             case Write.RemoveWebhook w -> out.u8(14).text(w.name());
+            case Write.FoundCluster _ -> out.u8(90);
+            case Write.FenceBroker w -> out.u8(91).text(w.name());
         }
     }
 
@@ -59,6 +61,8 @@ final class WriteFormat {
             case 14 -> new Write.RemoveWebhook(in.text());
             case 15 -> new Write.EndRoom(in.text(), in.varint());
             case 16 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint(), true);
+            case 90 -> new Write.FoundCluster();
+            case 91 -> new Write.FenceBroker(in.text());
             default -> throw new MalformedException("unknown write");
         };
     }

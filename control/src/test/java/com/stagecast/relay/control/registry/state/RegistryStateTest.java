@@ -378,14 +378,17 @@ class RegistryStateTest {
         write(new Write.CreateRoom("again"));
         byte[] backup = bytesOf(state.snapshot());
 
-        List<byte[]> commands = empty().salvage(replaced -> {
-            assertThatNoException().isThrownBy(() -> replaced.restore(new ByteArrayInputStream(backup)));
-            replaced.apply(Command.toLogEntry(List.of(
-                    call(new Write.EndRoom("again")),
-                    call(new Write.CreateRoom("again")),
-                    call(new Write.RemoveParticipant("final", "troll")),
-                    call(new Write.RemoveParticipant("again", "spammer")))));
-        });
+        List<byte[]> commands = empty().salvage(
+                        replaced -> {
+                            assertThatNoException()
+                                    .isThrownBy(() -> replaced.restore(new ByteArrayInputStream(backup)));
+                            replaced.apply(Command.toLogEntry(List.of(
+                                    call(new Write.EndRoom("again")),
+                                    call(new Write.CreateRoom("again")),
+                                    call(new Write.RemoveParticipant("final", "troll")),
+                                    call(new Write.RemoveParticipant("again", "spammer")))));
+                        },
+                        List.of());
         RegistryState next = restored(backup);
         commands.forEach(next::apply);
 
@@ -395,7 +398,7 @@ class RegistryStateTest {
     }
 
     @Test
-    void aRestoreGivesNoVoteBackToBridgesThatHaveLeftTheClusterFile() throws IOException {
+    void aRestoreGivesNoBridgeItsVoteBack() throws IOException {
         for (String cell : List.of("north", "south", "far")) {
             write(new Write.PutNode(node(cell + "-a", Role.BRIDGE, cell, Lane.A, "us")));
             state.formerVoters().stream().toList().forEach(former -> apply(new Command.Retire(Lane.A, former.until())));
@@ -404,9 +407,9 @@ class RegistryStateTest {
         assertThat(state.catalog().voters(Lane.A)).hasSize(5);
         RegistryState next = restored(bytesOf(state.snapshot()));
 
-        empty().salvage(_ -> {}).forEach(next::apply);
+        empty().salvage(_ -> {}, List.of()).forEach(next::apply);
 
-        assertThat(next.catalog().voters(Lane.A)).containsExactlyInAnyOrder("east-a", "west-a");
+        assertThat(next.catalog().voters(Lane.A)).isEmpty();
         assertThat(next.formerVoters()).isEmpty();
     }
 
@@ -439,7 +442,7 @@ class RegistryStateTest {
         state.apply(fixture("log-entry-1.bin"));
         RegistryState migrated = restored(fixture("snapshot-1.bin"));
         // That snapshot is from before removed cells were kept.
-        migrated.cluster.noteRemoved(List.of("south"));
+        migrated.cluster.removedCells.add("south");
         migrated.foundedCells.onRemoved("south");
 
         assertThat(Command.fromLogEntry(fixture("log-entry-1.bin"))).isEqualTo(Command.fromLogEntry(everyCommand()));

@@ -66,6 +66,7 @@ public final class ApiBench implements Callable<Integer> {
             for (String node : dir.read().names()) {
                 cluster.start(node, Jvm.LOADED.owned());
             }
+            cluster.found();
             cluster.awaitReady(Duration.ofMinutes(2));
             for (int callers = 1; callers <= BULK_CALLERS; callers *= 2) { // for the JIT, and to open connections
                 time(api, 100 * callers, callers, _ -> new Read.ListRooms("", 1));

@@ -45,6 +45,7 @@ final class IdleBench implements Callable<Integer> {
             for (String name : file.names()) {
                 nodes.start(name, Jvm.LIGHT.owned());
             }
+            nodes.found();
             nodes.awaitReady(Duration.ofMinutes(2));
             double readyS = (System.nanoTime() - startNs) / 1e9;
             double startCpuS = cpuS(nodes, file.names());

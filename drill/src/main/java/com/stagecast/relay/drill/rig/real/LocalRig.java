@@ -73,6 +73,7 @@ public final class LocalRig extends RealRig {
             layout.nodes().forEach(fleet::start);
             LocalRig rig = new LocalRig(new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director);
             stop = rig::close;
+            rig.found();
             rig.awaitReady(fleet, director);
             rig.injector().copyDisks();
             director.setZero(System.nanoTime());

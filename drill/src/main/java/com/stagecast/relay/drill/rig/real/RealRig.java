@@ -4,6 +4,7 @@ import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.rig.ClusterRig;
@@ -36,6 +37,7 @@ public abstract class RealRig extends ClusterRig {
     private final Relay relay;
     private final Path authority;
     private @Nullable WebStack web;
+    private volatile boolean closed;
     private final List<SwarmShard> shards = new ArrayList<>();
 
     /** The parts that a rig needs before it can be built. */
@@ -58,6 +60,19 @@ public abstract class RealRig extends ClusterRig {
 
     protected final void add(SwarmShard shard) {
         shards.add(shard);
+    }
+
+    /** Founds the cluster in the background, as soon as enough of its nodes have started. */
+    protected final void found() {
+        api.call("", new Write.FoundCluster(), answer -> {
+            if (answer instanceof Answer.Failed<Write.Change> failed && !closed) {
+                if (failed.problem().isRetryable()) {
+                    found();
+                } else {
+                    trouble("the cluster could not be founded: " + failed.message());
+                }
+            }
+        });
     }
 
     /** What the cluster still lacks, as its registry sees it. It waits for the answer. */
@@ -116,6 +131,7 @@ public abstract class RealRig extends ClusterRig {
 
     @Override
     public final void close() {
+        closed = true;
         shards.forEach(SwarmShard::close);
         closeWeb();
         api.close();

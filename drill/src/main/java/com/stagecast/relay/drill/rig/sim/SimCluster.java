@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.TokenKeys;
@@ -97,6 +98,7 @@ public final class SimCluster implements Operations {
     public static SimCluster start(Scale scale, long seed) {
         SimCluster cluster = new SimCluster(scale, seed);
         cluster.layout.nodes().forEach(cluster.fleet::start);
+        cluster.ok(new Write.FoundCluster());
         List<String> awaited = List.of("the registry");
         while (!awaited.isEmpty()) {
             if (cluster.world.nowNs() > READY_WITHIN_NS) {
@@ -136,6 +138,11 @@ public final class SimCluster implements Operations {
                 .filter(node -> node.has(role))
                 .map(node -> node(node.name()))
                 .toList();
+    }
+
+    /** Puts this snapshot in the place of all that the registry's disks hold. Its members must be down. */
+    public void replaceRegistryRecords(byte[] snapshot) {
+        fleet.registry().restore(snapshot);
     }
 
     /** Puts one queue between the voice servers and all clients, or with null takes it away. */

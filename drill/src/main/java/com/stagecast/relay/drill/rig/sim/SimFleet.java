@@ -67,6 +67,10 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
                 layout.scale().servers());
     }
 
+    SimGroup registry() {
+        return Objects.requireNonNull(groupsByCell.get(""));
+    }
+
     boolean isNodeAt(Address address) {
         return ports.containsKey(address);
     }

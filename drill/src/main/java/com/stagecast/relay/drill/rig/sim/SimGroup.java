@@ -67,6 +67,15 @@ final class SimGroup {
         }
     }
 
+    /** Begins a history from this snapshot on every member's disk. All must be down. */
+    void restore(byte[] snapshot) {
+        // An entry that no member reads, so that the snapshot is ahead of any that one had.
+        committed.add(new byte[0]);
+        results.addAll(committed.subList(results.size(), committed.size()));
+        inFlight.clear();
+        members.forEach(member -> member.install(committed.size(), snapshot));
+    }
+
     void resign(SimMember member) {
         if (leader == member) {
             leader = null;

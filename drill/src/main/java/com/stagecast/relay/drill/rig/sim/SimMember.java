@@ -106,6 +106,11 @@ final class SimMember {
         }
     }
 
+    void install(int index, byte[] snapshot) {
+        disk = copy = new Disk(index, snapshot);
+        stored = index;
+    }
+
     /** The leader's heartbeat, with how much is committed. */
     void hear(SimMember leader, int committed, long afterNs) {
         stored = committed;

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Harness;
@@ -19,6 +20,7 @@ import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
@@ -44,7 +46,10 @@ public final class SimNode {
     private Conditions conditions = Conditions.NONE;
     private @Nullable Life life;
     private @Nullable Machine machine;
+    private @Nullable ReplicatedState records;
     private boolean paused;
+    private boolean keepsVersion;
+    private long syncedVersion;
     private long heapBytes = Long.MAX_VALUE;
 
     private record Life(SimProcess process, Harness harness) {}
@@ -71,6 +76,11 @@ public final class SimNode {
     /** What it will believe its memory to be from its next start. */
     public void setHeapBytes(long bytes) {
         heapBytes = bytes;
+    }
+
+    /** Has its disk keep the highest catalog version that it has had. Otherwise each start forgets that, which is the harder case. */
+    public void keepVersionOnDisk() {
+        keepsVersion = true;
     }
 
     public boolean isAlive() {
@@ -130,7 +140,7 @@ public final class SimNode {
         }
         life = new Life(process, harness);
         harness.impose(conditions);
-        machine = build(context(harness.env(role(), process)), harness);
+        machine = build(withDisk(context(harness.env(role(), process))), harness);
         process.run(harness.machine(role(), machine));
     }
 
@@ -139,9 +149,21 @@ public final class SimNode {
         return new NodeContext(env, node, new Keyring(provision), seeds, tokens, heapBytes);
     }
 
+    private NodeContext withDisk(NodeContext context) {
+        Counter version = context.env().counters().get("catalog_version");
+        return context.withDisk(() -> syncedVersion = Math.max(syncedVersion, version.value()));
+    }
+
+    /** The replicated state of a member's present life. */
+    public ReplicatedState records() {
+        return Objects.requireNonNull(records, () -> node.name() + " is no running member");
+    }
+
     private Machine build(NodeContext context, Harness harness) {
-        ReplicatedLog.Opener opener =
-                harness.log(role(), state -> Objects.requireNonNull(member).open(context.env(), state));
+        ReplicatedLog.Opener opener = harness.log(role(), state -> {
+            records = state;
+            return Objects.requireNonNull(member).open(context.env(), state);
+        });
         return switch (role()) {
             case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram()));
             case BRIDGE -> new Bridge(context);
@@ -159,6 +181,8 @@ public final class SimNode {
         process().kill();
         life = null;
         machine = null;
+        records = null;
+        syncedVersion = keepsVersion ? syncedVersion : 0;
         paused = false;
         if (member != null) {
             member.die();

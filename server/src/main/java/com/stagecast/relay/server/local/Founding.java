@@ -1,0 +1,43 @@
+package com.stagecast.relay.server.local;
+
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.keys.FreshClaims;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Does what {@code stagecast cluster found} does, for a program that has just started a new cluster's nodes. */
+public final class Founding {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** Throws if there is no use in waiting on. */
+    interface Check {
+        void run() throws IOException;
+    }
+
+    private Founding() {}
+
+    public static void found(ClusterDir dir) throws IOException {
+        found(dir, () -> {});
+    }
+
+    static void found(ClusterDir dir, Check meanwhile) throws IOException {
+        long startNs = System.nanoTime();
+        Minter minter = dir.minter();
+        try (ApiClient api = new ApiClient(
+                dir.apiUrls(),
+                () -> minter.mint(FreshClaims.of("founder", "", Claims.Access.ADMIN, PATIENCE)),
+                dir.authorityFile())) {
+            while (api.call(new Write.FoundCluster()) instanceof Answer.Failed<Write.Change> failed) {
+                meanwhile.run();
+                if (!failed.problem().isRetryable() || System.nanoTime() - startNs > PATIENCE.toNanos()) {
+                    throw new IOException("the cluster could not be founded: " + failed.message());
+                }
+            }
+        }
+    }
+}
